@@ -41,7 +41,7 @@ func mergeLedgers(first, second iter.Seq2[chain.Sequence, error], order index.Or
 	}
 }
 
-func (h *Handler) readActivity(ctx context.Context, account [32]byte, sequence chain.Sequence) (*statement.Activity, error) {
+func (h *Handler) readActivity(ctx context.Context, scope statement.Scope, sequence chain.Sequence) (*statement.Activity, error) {
 	networkID, err := h.getNetworkID()
 	if err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (h *Handler) readActivity(ctx context.Context, account [32]byte, sequence c
 	if err != nil {
 		return nil, err
 	}
-	return statement.ExtractActivity(account, sequence, ledger.CloseTime, transactions, networkID)
+	return statement.ExtractActivity(scope, sequence, ledger.CloseTime, transactions, networkID)
 }
 
 func (h *Handler) newSparseReconciler(ctx context.Context, account [32]byte) *statement.Reconciler {
@@ -63,7 +63,7 @@ func (h *Handler) newSparseReconciler(ctx context.Context, account [32]byte) *st
 
 // readLedgerRows returns the rows that one ledger adds to the statement of account.
 func (h *Handler) readLedgerRows(ctx context.Context, account [32]byte, sequence chain.Sequence) ([]statement.Row, error) {
-	activity, err := h.readActivity(ctx, account, sequence)
+	activity, err := h.readActivity(ctx, statement.Scope{Account: account}, sequence)
 	if err != nil {
 		return nil, err
 	}

@@ -41,12 +41,8 @@ func (h *Handler) getAccount(ctx context.Context, request *http.Request) (any, e
 	if err != nil {
 		return nil, err
 	}
-	parameters, err := parseParameters(request, "ledger", "at")
-	if err != nil {
-		return nil, err
-	}
 	reply := &accountReply{ID: request.PathValue("id")}
-	if reply.Ledger, err = h.resolveStateLedger(ctx, parameters); err != nil {
+	if reply.Ledger, err = h.resolveStateLedger(ctx, request.Form); err != nil {
 		return nil, err
 	}
 	found, err := h.findBalanceEntries(ctx, [][32]byte{account}, reply.Ledger)
@@ -95,7 +91,9 @@ func describeBalances(versions []entryVersion, hasXDR bool) []balance {
 		}
 		if asset != ledgerview.NativeAsset {
 			line := xdr.LedgerEntryView(version.Entry).MustData().MustTrustLine()
-			described.Limit, described.IsAuthorized = movement.FormatAmount(line.MustLimit().MustValue()), new(xdr.TrustLineFlags(line.MustFlags().MustValue()).IsAuthorized())
+			described.Limit = movement.FormatAmount(line.MustLimit().MustValue())
+			// A pool's trust line has no flags. It exists only while both issuers allow it, since a revocation removes it.
+			described.IsAuthorized = new(!asset.IsIssued() || xdr.TrustLineFlags(line.MustFlags().MustValue()).IsAuthorized())
 			if hasXDR {
 				described.Entry = version.Entry
 			}

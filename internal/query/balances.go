@@ -3,14 +3,14 @@ package query
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"sync"
 	"time"
+
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -34,13 +34,14 @@ var (
 )
 
 func (h *Handler) addAuditRoutes() {
-	h.handleJSON("GET /v1/ledgers", costOfLedger, h.getLedgerAtTime)
-	h.handleJSON("GET /v1/ledgers/{sequence}/transactions", costOfParallelReads, h.getLedgerTransactions)
-	h.mux.HandleFunc("POST /v1/balances", h.serveBalances)
-	h.handleJSON("GET /v1/assets/{asset}/holders", costOfBulkReads, h.getHolders)
-	h.handleJSON("GET /v1/contracts/{id}/balances/{asset}", costOfLedger, h.getContractBalance)
-	h.handleJSON("GET /v1/liquidity_pools/{id}", costOfLedger, h.getPool)
-	h.handleAdmitted("GET /v1/accounts/{id}/statement", costOfRows, h.serveStatement)
+	h.handleJSON("GET /v1/ledgers", costOfLedger, h.getLedgerAtTime, "at")
+	h.handleJSON("GET /v1/ledgers/{sequence}/transactions", costOfParallelReads, h.getLedgerTransactions, "limit", "cursor")
+	h.handle("POST /v1/balances", h.serveBalances, "ledger", "at")
+	h.handleJSON("GET /v1/assets/{asset}/holders", costOfBulkReads, h.getHolders, "ledger", "at", "limit", "cursor")
+	h.handleJSON("GET /v1/contracts/{id}/balances/{asset}", costOfLedger, h.getContractBalance, "ledger", "at")
+	h.handleJSON("GET /v1/liquidity_pools/{id}", costOfLedger, h.getPool, "ledger", "at")
+	h.handleAdmitted("GET /v1/accounts/{id}/statement", costOfRows, h.serveStatement,
+		"from", "to", "from_time", "to_time", "asset", "memo", "format", "limit", "cursor")
 }
 
 type balancesReply struct {
@@ -56,20 +57,13 @@ type accountBalances struct {
 
 // parseBalancesRequest returns the accounts, and ledger and at, which may be in the body or in the query string.
 func parseBalancesRequest(request *http.Request, content []byte) (addresses []string, parameters url.Values, err error) {
-	if parameters, err = parseParameters(request, "ledger", "at"); err != nil {
-		return nil, nil, err
-	}
+	parameters = request.Form
 	var body struct {
-		Accounts []string    `json:"accounts"`
-		Ledger   json.Number `json:"ledger"`
-		At       *string     `json:"at"`
+		Accounts []string      `json:"accounts"`
+		Ledger   jsonv1.Number `json:"ledger"`
+		At       *string       `json:"at"`
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\xef\xbb\xbf"))))
-	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(&body); err == nil && decoder.More() {
-		err = errors.New("more follows the object")
-	}
-	if err != nil {
+	if err := decodeStrictJSON(bytes.TrimPrefix(content, []byte("\xef\xbb\xbf")), &body); err != nil {
 		return nil, nil, newArgumentError(`the request body is malformed, expected UTF-8 JSON such as {"accounts": ["G..."], "ledger": 1000}: %.200v`, err)
 	}
 	if len(body.Accounts) == 0 || len(body.Accounts) > maxBalanceAccounts {
@@ -145,6 +139,7 @@ type holdersReply struct {
 	Asset      string         `json:"asset"`
 	Ledger     chain.Sequence `json:"ledger"`
 	Holders    []holderReply  `json:"holders"`
+	Notes      []string       `json:"notes"`
 	NextCursor *string        `json:"next_cursor"`
 }
 
@@ -152,6 +147,15 @@ type holderReply struct {
 	AccountID string `json:"account_id"`
 	balance
 	LastModifiedLedger chain.Sequence `json:"last_modified_ledger"`
+}
+
+// listHolderNotes returns what a list of holders omits. Only trust lines can hold the shares of a pool.
+func listHolderNotes(asset ledgerview.Asset) []string {
+	if !asset.IsIssued() {
+		return nil
+	}
+	return []string{"Only trust lines are listed. " +
+		"Liquidity pools, claimable balances and contracts can hold the asset too, so the sum may be below its supply."}
 }
 
 // A cursor of holders has the ledger, so that all pages describe one state while the watermark moves.
@@ -164,10 +168,7 @@ func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, e
 	} else if asset == ledgerview.NativeAsset {
 		return nil, newArgumentError("XLM has no trust lines, expected CODE:ISSUER")
 	}
-	parameters, err := parseParameters(request, "ledger", "at", "limit", "cursor")
-	if err != nil {
-		return nil, err
-	}
+	parameters := request.Form
 	limit, err := parseLimit(parameters, defaultRowCount, maxRowCount)
 	if err != nil {
 		return nil, err
@@ -182,7 +183,7 @@ func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, e
 			parameters.Set("ledger", fmt.Sprint(cursorLedger))
 		}
 	}
-	reply := &holdersReply{Asset: asset.String(), Holders: []holderReply{}}
+	reply := &holdersReply{Asset: asset.String(), Holders: []holderReply{}, Notes: listHolderNotes(asset)}
 	if reply.Ledger, err = h.resolveStateLedger(ctx, parameters); err != nil {
 		return nil, err
 	} else if cursor != "" && cursorLedger != reply.Ledger {
@@ -198,7 +199,7 @@ func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, e
 		batchSize := min(max(limit-len(reply.Holders), searchedCount), maxRowCount)
 		candidates, err := h.backend.SearchHolders(batchContext, asset, after, reply.Ledger, batchSize)
 		if err == nil && len(candidates) == 0 && after == (index.Holder{}) {
-			return reply, h.checkAssetCase(ctx, asset, reply.Ledger)
+			return reply, h.checkAsset(ctx, asset, reply.Ledger)
 		}
 		var lines map[index.Holder][]holderReply
 		if err == nil {

@@ -22,18 +22,16 @@ func (h *Handler) addCloneRoutes() {
 	if h.options.CloneHandler == nil {
 		return
 	}
-	h.handleAdmitted("/v1/clone/", costOfFileTransfer, func(_ context.Context, writer *replyWriter, request *http.Request) error {
-		if names, isRoute := cloneParameters[request.URL.Path]; isRoute {
-			parameters, err := parseParameters(request, names...)
-			if err != nil {
-				return err
-			}
-			// A store takes the presence of the parameter as true.
-			if value := parameters.Get("local"); value != "" && value != "true" {
-				return newArgumentError("local is %.40q, expected true or no such parameter", value)
-			}
+	serve := func(_ context.Context, writer *replyWriter, request *http.Request) error {
+		// A store takes the presence of the parameter as true.
+		if value := request.Form.Get("local"); value != "" && value != "true" {
+			return newArgumentError("local is %.40q, expected true or no such parameter", value)
 		}
 		h.options.CloneHandler.ServeHTTP(writer, request)
 		return nil
-	})
+	}
+	h.handleAdmitted("/v1/clone/", costOfFileTransfer, serve)
+	for path, names := range cloneParameters {
+		h.handleAdmitted(path, costOfFileTransfer, serve, names...)
+	}
 }

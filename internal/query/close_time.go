@@ -33,8 +33,9 @@ func (h *Handler) readCloseTimes(ctx context.Context, sequence chain.Sequence) (
 	return closeTime, closeTime.Add(time.Second), err
 }
 
-// findLedgerByTime returns the last ledger that closed by at, unless one above the watermark may have.
-func (h *Handler) findLedgerByTime(ctx context.Context, at time.Time, watermark chain.Watermark) (sequence chain.Sequence, err error) {
+// findLedgerByTime returns the last ledger that closed by the time of bound, unless one above the watermark may have.
+func (h *Handler) findLedgerByTime(ctx context.Context, bound ledgerBound, watermark chain.Watermark) (sequence chain.Sequence, err error) {
+	at := *bound.time
 	minNextCloseTime := time.Unix(watermark.CloseTime, 0) // decides for every other second
 	if at.Unix() == watermark.CloseTime {
 		if _, minNextCloseTime, err = h.readCloseTimes(ctx, watermark.Ledger); err != nil {
@@ -42,8 +43,8 @@ func (h *Handler) findLedgerByTime(ctx context.Context, at time.Time, watermark 
 		}
 	}
 	if !at.Before(minNextCloseTime) {
-		return 0, newNotSyncedError("time %s is not before the close time %s of the watermark ledger %d, so a later ledger may have closed by then",
-			at.Format(time.RFC3339), formatTime(watermark.CloseTime), watermark.Ledger)
+		return 0, newNotSyncedError("%s reaches beyond the close time %s of the watermark ledger %d, so a later ledger may have closed by then",
+			bound.timeText, formatTime(watermark.CloseTime), watermark.Ledger)
 	}
 	// The stores compare whole seconds, which is exact for the end of a second.
 	sequence, err = h.backend.FindLedgerByTime(ctx, at.Unix(), watermark.Ledger)

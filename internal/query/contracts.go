@@ -51,11 +51,7 @@ func (h *Handler) getContractBalance(ctx context.Context, request *http.Request)
 	if err != nil {
 		return nil, newArgumentError("%v", err)
 	}
-	parameters, err := parseParameters(request, "ledger", "at")
-	if err != nil {
-		return nil, err
-	}
-	if reply.Ledger, err = h.resolveStateLedger(ctx, parameters); err != nil {
+	if reply.Ledger, err = h.resolveStateLedger(ctx, request.Form); err != nil {
 		return nil, err
 	}
 	networkID, err := h.getNetworkID()

@@ -116,26 +116,27 @@ func NewHandler(backend Backend, options Options) *Handler {
 		statusMemory: admission.NewBudget(statusMemoryBytes), bodyMemory: admission.NewBudget(bodyMemoryBytes),
 	}
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
+	h.handleJSON("GET /v1/watermark", costOfStatus, h.getWatermark)
 	h.handleJSON("GET /v1/ledgers/{sequence}", costOfLedger, h.getLedger)
-	h.handleJSON("GET /v1/transactions/{hash}", costOfLedger, h.getTransaction)
-	h.handleJSON("GET /v1/accounts/{id}", costOfParallelReads, h.getAccount)
-	h.handleJSON("GET /v1/accounts/{id}/transactions", costOfParallelReads, h.getAccountTransactions)
+	h.handleJSON("GET /v1/transactions/{hash}", costOfLedger, h.getTransaction, "account")
+	h.handleJSON("GET /v1/accounts/{id}", costOfParallelReads, h.getAccount, "ledger", "at")
+	h.handleJSON("GET /v1/accounts/{id}/transactions", costOfParallelReads, h.getAccountTransactions,
+		"from", "to", "from_time", "to_time", "order", "limit", "cursor", "movements")
 	h.handleJSON("GET /readyz", costOfStatus, h.getReadiness)
-	h.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+	h.handle("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		writeJSON(writer, http.StatusOK, probeReply{"ok"})
 	})
-	h.mux.HandleFunc("GET /v1/openapi.json", restrictParameters(func(writer http.ResponseWriter, _ *http.Request) {
+	h.handle("GET /v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
 		startJSON(writer, http.StatusOK)
 		_, _ = writer.Write(openAPIDescription) // fails only if the client has gone
-	}))
-	h.mux.HandleFunc("POST /rpc", h.serveRPC)
-	h.mux.HandleFunc("POST /rpc/{$}", h.serveRPC)
-	h.handleAdmitted("GET /v1/meta", costOfScan, h.serveMeta)
+	})
+	h.handle("POST /rpc", h.serveRPC)
+	h.handle("POST /rpc/{$}", h.serveRPC)
+	h.handleAdmitted("GET /v1/meta", costOfScan, h.serveMeta, "from", "to")
 	h.handleAdmitted("GET /archive/{path...}", costOfArchiveFile, h.serveArchive)
 	checks := verifyapi.NewHandler(backend)
-	h.mux.HandleFunc("GET "+verifyapi.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
-		restrictParameters(checks.ServeHTTP, verifyapi.ListParameters(request.URL.Path)...)(writer, request)
-	})
+	h.handle("GET "+verifyapi.SegmentsPath, checks.ServeHTTP, "from", "to")
+	h.handle("GET "+verifyapi.PathPrefix, checks.ServeHTTP)
 	h.addReportRoutes()
 	h.addAuditRoutes()
 	h.addCloneRoutes()

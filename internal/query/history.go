@@ -60,11 +60,8 @@ func parseCursor(text string) (toid.ID, error) {
 	return toid.ID{}, newCursorError(text)
 }
 
-func parseHistoryRequest(request *http.Request) (*historyRequest, error) {
-	parameters, err := parseParameters(request, "from", "to", "from_time", "to_time", "order", "limit", "cursor", "movements")
-	if err != nil {
-		return nil, err
-	}
+func parseHistoryRequest(request *http.Request) (_ *historyRequest, err error) {
+	parameters := request.Form
 	parsed := new(historyRequest)
 	if parsed.account, err = parseAccountID(request.PathValue("id")); err != nil {
 		return nil, err

@@ -45,6 +45,13 @@ func (s *keySet) seek(ctx context.Context, within chain.Range) (chain.Sequence, 
 // unionSet is the ledgers in any of its elements.
 type unionSet []ledgerSet
 
+func (h *Handler) newKeyUnion(keys ...index.Key) (union unionSet) {
+	for _, key := range keys {
+		union = append(union, &keySet{backend: h.backend, key: key})
+	}
+	return union
+}
+
 func (s unionSet) seek(ctx context.Context, within chain.Range) (chain.Sequence, error) {
 	lowest := within.Last + 1
 	for _, element := range s {

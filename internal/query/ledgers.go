@@ -56,9 +56,6 @@ func (r *ledgerReply) write(writer *replyWriter) {
 }
 
 func (h *Handler) getLedger(ctx context.Context, request *http.Request) (any, error) {
-	if _, err := parseParameters(request); err != nil {
-		return nil, err
-	}
 	sequence, err := parseSequence("ledger sequence", request.PathValue("sequence"))
 	if err != nil {
 		return nil, err
@@ -67,15 +64,11 @@ func (h *Handler) getLedger(ctx context.Context, request *http.Request) (any, er
 }
 
 func (h *Handler) getLedgerAtTime(ctx context.Context, request *http.Request) (any, error) {
-	parameters, err := parseParameters(request, "at")
+	at, err := parseTimeBound("at", request.Form.Get("at"))
 	if err != nil {
 		return nil, err
 	}
-	at, err := parseTime("at", parameters.Get("at"))
-	if err != nil {
-		return nil, err
-	}
-	sequence, err := h.resolveLedger(ctx, ledgerBound{time: &at})
+	sequence, err := h.resolveLedger(ctx, at)
 	if err != nil {
 		return nil, err
 	}
@@ -139,10 +132,7 @@ func (h *Handler) getTransaction(ctx context.Context, request *http.Request) (an
 	if err != nil {
 		return nil, newArgumentError("transaction %v", err)
 	}
-	parameters, err := parseParameters(request, "account")
-	if err != nil {
-		return nil, err
-	}
+	parameters := request.Form
 	var account *[32]byte
 	if parameters.Has("account") {
 		account = new([32]byte)
@@ -206,10 +196,7 @@ func (h *Handler) getLedgerTransactions(ctx context.Context, request *http.Reque
 	if err != nil {
 		return nil, err
 	}
-	parameters, err := parseParameters(request, "limit", "cursor")
-	if err != nil {
-		return nil, err
-	}
+	parameters := request.Form
 	page := &transactionPage{handler: h, limit: pageLimit{sizeBytes: h.options.MaxPageBytes}, Transactions: []transactionReply{}}
 	if page.limit.itemCount, err = parseLimit(parameters, defaultPageSize, maxPageSize); err != nil {
 		return nil, err

@@ -212,8 +212,9 @@ func (w encodedWriter) Write(data []byte) (int, error) {
 // handleAdmitted adds a route that holds memory of the budget while it runs. ctx
 // ends with the request timeout; a streamed reply uses the request's context instead.
 // serve returns an error only if it has written nothing.
-func (h *Handler) handleAdmitted(pattern string, cost memoryCost, serve func(ctx context.Context, writer *replyWriter, request *http.Request) error) {
-	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) { h.serveAdmitted(writer, request, cost, serve) })
+func (h *Handler) handleAdmitted(pattern string, cost memoryCost,
+	serve func(ctx context.Context, writer *replyWriter, request *http.Request) error, names ...string) {
+	h.handle(pattern, func(writer http.ResponseWriter, request *http.Request) { h.serveAdmitted(writer, request, cost, serve) }, names...)
 }
 
 // serveAdmitted answers one request of a route of handleAdmitted.
@@ -233,7 +234,7 @@ func (h *Handler) serveAdmitted(writer http.ResponseWriter, request *http.Reques
 }
 
 // handleJSON adds a route whose reply is computed within the request timeout and then encoded.
-func (h *Handler) handleJSON(pattern string, cost memoryCost, getReply func(context.Context, *http.Request) (any, error)) {
+func (h *Handler) handleJSON(pattern string, cost memoryCost, getReply func(context.Context, *http.Request) (any, error), names ...string) {
 	h.handleAdmitted(pattern, cost, func(ctx context.Context, writer *replyWriter, request *http.Request) error {
 		reply, err := getReply(ctx, request)
 		if ledger, isLedger := reply.(*ledgerReply); isLedger && err == nil {
@@ -242,5 +243,5 @@ func (h *Handler) handleJSON(pattern string, cost memoryCost, getReply func(cont
 			writeJSON(encodedWriter{writer}, http.StatusOK, reply)
 		}
 		return err
-	})
+	}, names...)
 }

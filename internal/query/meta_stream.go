@@ -14,11 +14,8 @@ import (
 const maxStreamedLedgers = 1 << 17
 
 // serveMeta streams the LedgerCloseMeta of a range as XDR records, in stellar-core's stream format.
-func (h *Handler) serveMeta(_ context.Context, writer *replyWriter, request *http.Request) error {
-	parameters, err := parseParameters(request, "from", "to")
-	if err != nil {
-		return err
-	}
+func (h *Handler) serveMeta(_ context.Context, writer *replyWriter, request *http.Request) (err error) {
+	parameters := request.Form
 	var ledgers chain.Range
 	if ledgers.First, err = parseSequence("from", parameters.Get("from")); err != nil {
 		return err

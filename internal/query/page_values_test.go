@@ -25,10 +25,7 @@ func newHolderChain(t *testing.T) (c *scriptedChain, root, holder *keypair.Full)
 
 // openAccountPage completes the segment and shows account on a node with the chain.
 func (c *scriptedChain) openAccountPage(account *keypair.Full) (*testNode, *browser.Page) {
-	if !c.GetRange().Last.IsCheckpoint() {
-		c.finishSegment()
-	}
-	node := startNode(c.t, nodeOptions{source: &c.testChain, watermark: c.GetRange().Last})
+	node := c.startNode()
 	page := browser.Open(c.t, node.url+"#q="+account.Address())
 	page.WaitForText(".results", "Transactions, newest first")
 	return node, page

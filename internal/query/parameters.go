@@ -5,7 +5,6 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,38 +13,6 @@ import (
 
 	"ledgersync/internal/stellar/chain"
 )
-
-// parseParameters returns the query parameters, each of which must be in names
-// and occur once. A misspelled ledger parameter must not select the latest state.
-func parseParameters(request *http.Request, names ...string) (url.Values, error) {
-	parameters, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return nil, newArgumentError("query string is malformed: %v", err)
-	}
-	for name, values := range parameters {
-		if len(names) == 0 {
-			return nil, newArgumentError("parameter %.40q is unknown, expected no parameters", name)
-		}
-		if !slices.Contains(names, name) {
-			return nil, newArgumentError("parameter %.40q is unknown, expected one of %q", name, names)
-		}
-		if len(values) > 1 {
-			return nil, newArgumentError("parameter %s occurs %d times, expected once", name, len(values))
-		}
-	}
-	return parameters, nil
-}
-
-// restrictParameters returns serve behind the checks of parseParameters.
-func restrictParameters(serve http.HandlerFunc, names ...string) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		if _, err := parseParameters(request, names...); err != nil {
-			writeError(writer, err)
-			return
-		}
-		serve(writer, request)
-	}
-}
 
 func parseInteger(name, text string, maxValue uint64) (uint64, error) {
 	value, err := strconv.ParseUint(text, 10, 64)
@@ -72,6 +39,8 @@ func parseAccountID(text string) ([32]byte, error) {
 type ledgerBound struct {
 	ledger chain.Sequence
 	time   *time.Time
+	// timeText is time as the client wrote it, for messages.
+	timeText string
 }
 
 func parseLedgerBound(parameters url.Values, ledgerName, timeName string) (bound ledgerBound, err error) {
@@ -81,10 +50,22 @@ func parseLedgerBound(parameters url.Values, ledgerName, timeName string) (bound
 	case parameters.Has(ledgerName):
 		bound.ledger, err = parseSequence(ledgerName, parameters.Get(ledgerName))
 	case parameters.Has(timeName):
-		bound.time = new(time.Time)
-		*bound.time, err = parseTime(timeName, parameters.Get(timeName))
+		return parseTimeBound(timeName, parameters.Get(timeName))
 	}
 	return bound, err
+}
+
+// parseTimeBound reads the parameter name. A bound is inclusive: the start of its day or second for from_time, and otherwise the end.
+func parseTimeBound(name, text string) (ledgerBound, error) {
+	first, last, err := parsePeriod(text)
+	if err != nil {
+		return ledgerBound{}, newArgumentError("%s is %.80q, %v", name, text, err)
+	}
+	bound := ledgerBound{time: &last, timeText: strings.TrimSpace(text)}
+	if name == "from_time" {
+		bound.time = &first
+	}
+	return bound, nil
 }
 
 // parseRange reads the parameters from, to, from_time and to_time.
@@ -118,30 +99,6 @@ func newTooLargeError(format string, arguments ...any) error {
 	return failure
 }
 
-// parseTime reads an RFC 3339 time or a date in UTC. A date, or a time without a fraction
-// of a second, is inclusive: its start for from_time, and otherwise its last nanosecond.
-func parseTime(name, text string) (time.Time, error) {
-	selectBound := func(start time.Time, duration time.Duration) time.Time {
-		if name == "from_time" || strings.ContainsAny(text, ".,") {
-			return start
-		}
-		return start.Add(duration - time.Nanosecond)
-	}
-	if date, err := time.Parse(time.DateOnly, text); err == nil {
-		return selectBound(date, 24*time.Hour), nil
-	}
-	normalized := []byte(strings.Replace(strings.ToUpper(text), " UTC", "Z", 1)) // as status and its page print a time
-	if separator := len(time.DateOnly); len(normalized) > separator && normalized[separator] == ' ' {
-		normalized[separator] = 'T'
-	}
-	// A query string decodes the plus of a time zone as a space.
-	parsed, err := time.Parse(time.RFC3339, strings.Replace(string(normalized), " ", "+", 1))
-	if err != nil {
-		return parsed, newArgumentError("%s is %.40q, expected an RFC 3339 time such as 2024-01-31T23:59:59Z, or a date such as 2024-01-31", name, text)
-	}
-	return selectBound(parsed, time.Second), nil
-}
-
 // resolveUpperBound returns the last ledger at or before bound, which is 0
 // before the first close. An absent bound is the watermark.
 func (h *Handler) resolveUpperBound(ctx context.Context, bound ledgerBound) (chain.Sequence, error) {
@@ -152,7 +109,7 @@ func (h *Handler) resolveUpperBound(ctx context.Context, bound ledgerBound) (cha
 	if err != nil || bound.time == nil {
 		return watermark.Ledger, err
 	}
-	sequence, err := h.findLedgerByTime(ctx, *bound.time, watermark)
+	sequence, err := h.findLedgerByTime(ctx, bound, watermark)
 	if sequence < firstClosedLedger {
 		return 0, err
 	}
@@ -172,7 +129,7 @@ func (h *Handler) resolveLedger(ctx context.Context, bound ledgerBound) (chain.S
 	if err != nil {
 		return 0, err
 	}
-	return 0, newNotFoundError("no ledger closed by %s; the first after genesis closed at %s", formatTime(bound.time.Unix()), formatTime(first.CloseTime))
+	return 0, newNotFoundError("no ledger closed by %s; the first after genesis closed at %s", bound.timeText, formatTime(first.CloseTime))
 }
 
 // resolveLowerBound returns the first ledger at or after bound. An absent bound is genesis.
@@ -180,7 +137,7 @@ func (h *Handler) resolveLowerBound(ctx context.Context, bound ledgerBound) (cha
 	if bound.time == nil {
 		return max(bound.ledger, 1), h.backend.CheckSynced(ctx, bound.ledger)
 	}
-	previous, err := h.resolveUpperBound(ctx, ledgerBound{time: new(bound.time.Add(-time.Nanosecond))})
+	previous, err := h.resolveUpperBound(ctx, ledgerBound{time: new(bound.time.Add(-time.Nanosecond)), timeText: bound.timeText})
 	return previous + 1, err
 }
 

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"encoding/binary"
 	"net/http"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -28,24 +29,20 @@ func newPoolReserve(asset xdr.Asset, stroops xdr.Int64) poolReserve {
 	return poolReserve{ledgerview.NewAsset(asset).FormatCanonical(), movement.FormatAmount(int64(stroops))}
 }
 
+func encodePoolKey(id [32]byte) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeLiquidityPool)), id[:]...)
+}
+
 func (h *Handler) getPool(ctx context.Context, request *http.Request) (any, error) {
 	shares, err := ledgerview.ParseAsset(request.PathValue("id"))
 	if err != nil || shares.GetType() != xdr.AssetTypeAssetTypePoolShare {
 		return nil, newArgumentError("pool ID is %.80q, expected 64 hex digits or an L... address", request.PathValue("id"))
 	}
-	parameters, err := parseParameters(request, "ledger", "at")
-	if err != nil {
-		return nil, err
-	}
 	reply := &poolReply{ID: shares.GetKey()}
-	if reply.Ledger, err = h.resolveStateLedger(ctx, parameters); err != nil {
+	if reply.Ledger, err = h.resolveStateLedger(ctx, request.Form); err != nil {
 		return nil, err
 	}
-	ledgerKey, err := xdr.LedgerKey{Type: xdr.LedgerEntryTypeLiquidityPool, LiquidityPool: &xdr.LedgerKeyLiquidityPool{LiquidityPoolId: xdr.PoolId(reply.ID)}}.MarshalBinary()
-	if err != nil {
-		return nil, err
-	}
-	encoded, err := h.findEntry(ctx, ledgerKey, reply.Ledger)
+	encoded, err := h.findEntry(ctx, encodePoolKey(reply.ID), reply.Ledger)
 	if err != nil {
 		return nil, err
 	} else if encoded == nil {

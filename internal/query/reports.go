@@ -3,7 +3,9 @@ package query
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -20,23 +22,26 @@ var costOfAudit = memoryCost{sizeBytes: 16 << 20}
 func (h *Handler) addReportRoutes() {
 	h.handleAdmitted("GET /v1/audit", costOfAudit, h.serveAudit)
 	h.handleJSON("GET /v1/timeline", costOfStatus, h.getTimeline)
-	h.mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) { statuspage.WritePage(writer, http.StatusOK) })
-	h.mux.HandleFunc("GET /metrics", h.serveMetrics)
+	h.handle("GET /metrics", h.serveMetrics)
+	h.mux.HandleFunc("GET /{$}", h.servePage)
+}
+
+// servePage allows any parameter: the page has no data, and mail and chat programs add their own to a shared link.
+func (h *Handler) servePage(writer http.ResponseWriter, request *http.Request) {
+	if err := h.admitParameters(request, slices.Collect(maps.Keys(request.URL.Query()))); err != nil {
+		writeError(writer, err)
+		return
+	}
+	statuspage.WritePage(writer, http.StatusOK)
 }
 
 func (h *Handler) serveAudit(_ context.Context, writer *replyWriter, request *http.Request) error {
-	if _, err := parseParameters(request); err != nil {
-		return err
-	}
 	return writeStream(writer, http.Header{"Content-Type": {"application/json"}}, func(output io.Writer) error {
 		return h.backend.WriteAuditReport(request.Context(), output)
 	})
 }
 
-func (h *Handler) getTimeline(ctx context.Context, request *http.Request) (any, error) {
-	if _, err := parseParameters(request); err != nil {
-		return nil, err
-	}
+func (h *Handler) getTimeline(ctx context.Context, _ *http.Request) (any, error) {
 	return h.backend.GetTimeline(ctx)
 }
 

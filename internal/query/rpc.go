@@ -39,7 +39,7 @@ var rpcMethods = map[string]rpcMethod{
 func decodeParameters[Request any](parameters json.RawMessage) (*Request, error) {
 	var request Request
 	if len(parameters) > 0 && string(parameters) != "[]" {
-		if err := json.Unmarshal(parameters, &request); err != nil {
+		if err := decodeStrictJSON(parameters, &request); err != nil {
 			return nil, newArgumentError("invalid parameters: %.200s", err.Error())
 		}
 	}

@@ -40,7 +40,14 @@ func parseRPCLedgerKey(text string, keyIndex int) ([]byte, error) {
 	return ledgerKey, nil
 }
 
-func (h *Handler) getRPCLedgerEntries(ctx context.Context, request *rpc.GetLedgerEntriesRequest) (any, error) {
+// ledgerEntriesRequest extends Stellar RPC's, which has only the latest state.
+type ledgerEntriesRequest struct {
+	rpc.GetLedgerEntriesRequest
+	// Ledger selects the state after that ledger.
+	Ledger *uint32 `json:"ledger"`
+}
+
+func (h *Handler) getRPCLedgerEntries(ctx context.Context, request *ledgerEntriesRequest) (any, error) {
 	formatter, err := newXDRFormatter(request.Format)
 	if err != nil {
 		return nil, err
@@ -58,13 +65,20 @@ func (h *Handler) getRPCLedgerEntries(ctx context.Context, request *rpc.GetLedge
 	if err != nil {
 		return nil, err
 	}
+	asOf := watermark.Ledger
+	if request.Ledger != nil {
+		asOf = chain.Sequence(*request.Ledger)
+	}
+	if asOf < oldestLedger || asOf > watermark.Ledger {
+		return nil, newArgumentError("ledger is %d, expected one from %d to the latest ledger %d", asOf, oldestLedger, watermark.Ledger)
+	}
 
 	entries, liveUntil := make([][]byte, len(ledgerKeys)), make([]*uint32, len(ledgerKeys))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(limitParallelReads(ctx, maxParallelReads))
 	for keyIndex, ledgerKey := range ledgerKeys {
 		group.Go(func() (err error) {
-			entries[keyIndex], liveUntil[keyIndex], err = h.findEntryWithTTL(ctx, ledgerKey, watermark.Ledger)
+			entries[keyIndex], liveUntil[keyIndex], err = h.findEntryWithTTL(ctx, ledgerKey, asOf)
 			entries[keyIndex] = bytes.Clone(entries[keyIndex]) // so that the ledger is not retained
 			return err
 		})

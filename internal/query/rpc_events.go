@@ -93,14 +93,8 @@ func listLedgerEvents(ledger *reader.Ledger, networkID chain.Hash) (events []led
 
 // selectEventLedgers returns a set that includes each ledger with an event that passes filters, which are valid.
 func (h *Handler) selectEventLedgers(filters []rpc.EventFilter, networkID chain.Hash) (ledgerSet, error) {
-	newUnion := func(keys []index.Key) (union unionSet) {
-		for _, key := range keys {
-			union = append(union, &keySet{backend: h.backend, key: key})
-		}
-		return union
-	}
 	// Each ledger with a transaction has a fee event.
-	withEvents := newUnion([]index.Key{index.NewContractKey(ledgerview.NativeAsset.ComputeContractID(networkID))})
+	withEvents := h.newKeyUnion(index.NewContractKey(ledgerview.NativeAsset.ComputeContractID(networkID)))
 	if len(filters) == 0 {
 		return withEvents, nil
 	}
@@ -116,7 +110,7 @@ func (h *Handler) selectEventLedgers(filters []rpc.EventFilter, networkID chain.
 		}
 		conditions := intersectionSet{withEvents}
 		if len(contractKeys) > 0 {
-			conditions = intersectionSet{newUnion(contractKeys)}
+			conditions = intersectionSet{h.newKeyUnion(contractKeys...)}
 		}
 		var anyPattern unionSet
 		for _, pattern := range filter.Topics {
@@ -133,7 +127,7 @@ func (h *Handler) selectEventLedgers(filters []rpc.EventFilter, networkID chain.
 				if err != nil {
 					return nil, err
 				}
-				allTopics = append(allTopics, newUnion(keys))
+				allTopics = append(allTopics, h.newKeyUnion(keys...))
 			}
 			anyPattern = append(anyPattern, allTopics)
 		}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,21 +18,16 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
-	"ledgersync/internal/storage/index"
 )
 
-const (
-	// statementCursorFormat is the last ledger of the statement, the ledger of the next row, and the rows before it in that ledger.
-	// Its version changes with the rows of a ledger or their order. The status page reads the first field.
-	statementCursorFormat = "%d-%d-%d-v2"
-	// maxStatementLedgers ends a page early when its filter matches few rows.
-	maxStatementLedgers = 10_000
-)
+// maxStatementLedgers ends a page early when its filter matches few rows.
+const maxStatementLedgers = 10_000
 
 type statementRequest struct {
 	account movement.Address // if it is muxed, its ID is a filter
 	asset   ledgerview.Asset // empty for all
 	memo    string           // empty for all
+	memoID  *uint64          // the value of memo, if that is the decimal form of a muxed ID
 	isCSV   bool
 	limit   int
 	// ledgers never includes ledger 1, which has no movements. The opening
@@ -40,28 +36,17 @@ type statementRequest struct {
 	// start and skipCount are the ledger of the first row to return, and the rows before it in that ledger.
 	start     chain.Sequence
 	skipCount int
+	// isBeforeAccount is set while the statement is read, if the account was created after ledgers.
+	isBeforeAccount bool
 }
 
-// isComplete reports whether the statement has every movement of its assets, and so opening and closing balances.
-func (r *statementRequest) isComplete() bool { return r.memo == "" && !r.account.IsMuxed }
-
-func (r *statementRequest) matches(row *statement.Row) bool {
-	return (r.asset == "" || row.Asset == r.asset) && (r.memo == "" || row.Memo == r.memo) &&
-		(!r.account.IsMuxed || (row.IsMuxed && row.MuxedID == r.account.MuxedID))
-}
-
-// searchStatementLedgers yields ledgers that include those of every matching row, by the most selective index key.
-func (h *Handler) searchStatementLedgers(ctx context.Context, r *statementRequest, within chain.Range) iter.Seq2[chain.Sequence, error] {
-	switch account, batchSize := r.account.Key, r.limit+1; {
-	case r.account.IsMuxed:
-		return h.backend.SearchLedgers(ctx, index.NewMuxedKey(account, r.account.MuxedID), within, index.Ascending, batchSize)
-	case r.memo != "":
-		return h.backend.SearchLedgers(ctx, index.NewMemoKey(account, r.memo), within, index.Ascending, batchSize)
-	case r.asset != "" && r.asset != ledgerview.NativeAsset:
-		return h.searchAccountLedgers(ctx, account, index.NewEntryKey(ledgerview.EncodeBalanceKey(account, r.asset)), within, index.Ascending, batchSize)
-	default:
-		return h.searchAccountLedgers(ctx, account, index.NewAccountKey(account), within, index.Ascending, batchSize)
+// getCursorFormat returns the format of the last ledger of the statement, the ledger of the next row, and the rows before it in
+// that ledger. Its version changes with the rows of a ledger or their order. The status page reads the first field.
+func (r *statementRequest) getCursorFormat() string {
+	if r.isComplete() {
+		return "%d-%d-%d-v2"
 	}
+	return "%d-%d-%d-v3"
 }
 
 // parseMemo returns the form of ledgerview.GetMemo. A hash, which is longer than any text, may also be in hex.
@@ -80,38 +65,52 @@ func parseMemo(text string) (string, error) {
 	return text, nil
 }
 
-func (h *Handler) parseStatementRequest(ctx context.Context, request *http.Request) (*statementRequest, error) {
-	parameters, err := parseParameters(request, "from", "to", "from_time", "to_time", "asset", "memo", "format", "limit", "cursor")
-	if err != nil {
-		return nil, err
+// parseMemoID returns nil unless memo is a 64-bit integer as the node prints one.
+func parseMemoID(memo string) *uint64 {
+	id, err := strconv.ParseUint(memo, 10, 64)
+	if err != nil || strconv.FormatUint(id, 10) != memo {
+		return nil
 	}
+	return &id
+}
+
+// parseStatementOptions reads the account and every parameter but the range and the cursor.
+func parseStatementOptions(request *http.Request) (_ *statementRequest, err error) {
+	parameters := request.Form
 	parsed := &statementRequest{isCSV: parameters.Get("format") == "csv"}
 	if parsed.account, err = movement.ParseAccountAddress(request.PathValue("id")); err == nil && parameters.Has("asset") {
 		parsed.asset, err = ledgerview.ParseAsset(parameters.Get("asset"))
 	}
-	cursor := parameters.Get("cursor")
 	switch format := parameters.Get("format"); {
 	case err != nil:
 		return nil, newArgumentError("%v", err)
 	case !slices.Contains([]string{"", "json", "csv"}, format):
 		return nil, newArgumentError("format is %.40q, expected json or csv", format)
-	case parsed.isCSV && (parameters.Has("limit") || cursor != ""):
+	case parsed.isCSV && (parameters.Has("limit") || parameters.Get("cursor") != ""):
 		return nil, newArgumentError("format=csv returns the whole statement, so it takes neither limit nor cursor")
 	case parameters.Has("memo"):
 		if parsed.memo, err = parseMemo(parameters.Get("memo")); err != nil {
 			return nil, err
 		}
+		parsed.memoID = parseMemoID(parsed.memo)
 	}
-	if parsed.limit, err = parseLimit(parameters, defaultRowCount, maxRowCount); err != nil {
+	parsed.limit, err = parseLimit(parameters, defaultRowCount, maxRowCount)
+	return parsed, err
+}
+
+func (h *Handler) parseStatementRequest(ctx context.Context, request *http.Request) (*statementRequest, error) {
+	parsed, err := parseStatementOptions(request)
+	if err != nil {
 		return nil, err
 	}
-	from, to, err := parseRange(parameters)
+	cursor := request.Form.Get("cursor")
+	from, to, err := parseRange(request.Form)
 	if err != nil {
 		return nil, err
 	}
 	var cursorLast chain.Sequence
 	if cursor != "" {
-		if err := scanCursor(cursor, statementCursorFormat, &cursorLast, &parsed.start, &parsed.skipCount); err != nil {
+		if err := scanCursor(cursor, parsed.getCursorFormat(), &cursorLast, &parsed.start, &parsed.skipCount); err != nil {
 			return nil, err
 		} else if to == (ledgerBound{}) {
 			to.ledger = cursorLast
@@ -125,7 +124,7 @@ func (h *Handler) parseStatementRequest(ctx context.Context, request *http.Reque
 	}
 	if cursor == "" {
 		parsed.start = parsed.ledgers.First - 1
-		return parsed, h.checkAccountAssetCase(ctx, parsed.account.Key, parsed.asset, parsed.ledgers.Last)
+		return parsed, h.checkAccountAsset(ctx, parsed.account.Key, parsed.asset, parsed.ledgers.Last)
 	}
 	if cursorLast != parsed.ledgers.Last || parsed.start < parsed.ledgers.First-1 || parsed.start > cursorLast+1 || parsed.skipCount < 0 {
 		return nil, newCursorError(cursor)
@@ -146,6 +145,7 @@ func (h *Handler) resolveStatementRange(ctx context.Context, from, to ledgerBoun
 
 // findBalanceRows returns the balances of the request's account after a ledger, as
 // rows for assets. If assets is nil, they are all that the account holds in the statement's range.
+// There are no closing rows if the account has not been created by then.
 func (h *Handler) findBalanceRows(ctx context.Context, request *statementRequest, rowType movement.Type, sequence chain.Sequence,
 	assets []ledgerview.Asset) (rows []statement.Row, err error) {
 	found, err := h.findBalanceEntries(ctx, [][32]byte{request.account.Key}, sequence)
@@ -154,7 +154,7 @@ func (h *Handler) findBalanceRows(ctx context.Context, request *statementRequest
 	}
 	versions, balances := found[request.account.Key], statement.Balances{}
 	if rowType == statement.TypeClosingBalance && versions[0].Entry == nil && versions[0].Ledger == 0 {
-		return nil, newNotFoundError("account %s does not exist at or before ledger %d", request.account.Unmux(), sequence)
+		return nil, nil
 	}
 	for _, version := range versions {
 		asset := ledgerview.GetBalanceAsset(version.Key)
@@ -180,6 +180,8 @@ func (h *Handler) findBalanceRows(ctx context.Context, request *statementRequest
 type rowGroup struct {
 	ledger chain.Sequence // as in statementRequest.ledgers
 	rows   []statement.Row
+	// otherPayments holds the matching part of statement.Activity.OtherPayments.
+	otherPayments []statement.Row
 }
 
 // readStatement yields the matching rows from request.start on, and ends after
@@ -187,12 +189,18 @@ type rowGroup struct {
 func (h *Handler) readStatement(ctx context.Context, request *statementRequest) iter.Seq2[rowGroup, error] {
 	return func(yield func(rowGroup, error) bool) {
 		errStopped := errors.New("the caller has stopped")
-		err := h.visitStatement(ctx, request, func(sequence chain.Sequence, rows []statement.Row) error {
-			if !yield(rowGroup{sequence, slices.DeleteFunc(rows, func(row statement.Row) bool { return !request.matches(&row) })}, nil) {
+		isEmpty := request.start < request.ledgers.First // A later page cannot tell.
+		err := h.visitStatement(ctx, request, func(group rowGroup) error {
+			group.rows = slices.DeleteFunc(group.rows, func(row statement.Row) bool { return !request.matches(&row) })
+			isEmpty = isEmpty && len(group.rows)+len(group.otherPayments) == 0
+			if !yield(group, nil) {
 				return errStopped
 			}
 			return nil
 		})
+		if err == nil && isEmpty {
+			err = h.checkAccountCreation(ctx, request)
+		}
 		if errors.Is(err, statement.ErrUnbalanced) {
 			slog.Error("refused a statement", "account", request.account, "error", err)
 			err = &apiError{http.StatusInternalServerError, "internal", err.Error()}
@@ -203,7 +211,7 @@ func (h *Handler) readStatement(ctx context.Context, request *statementRequest) 
 	}
 }
 
-type visitRowsFunc func(sequence chain.Sequence, rows []statement.Row) error
+type visitRowsFunc func(rowGroup) error
 
 func (h *Handler) visitStatement(ctx context.Context, request *statementRequest, visit visitRowsFunc) error {
 	remaining := chain.Range{First: max(request.start, request.ledgers.First), Last: request.ledgers.Last}
@@ -211,7 +219,7 @@ func (h *Handler) visitStatement(ctx context.Context, request *statementRequest,
 		return h.visitMovements(ctx, request, remaining, visit, h.newSparseReconciler(ctx, request.account.Key))
 	}
 	closing, err := h.findBalanceRows(ctx, request, statement.TypeClosingBalance, remaining.Last, nil)
-	if err != nil {
+	if err != nil || len(closing) == 0 {
 		return err
 	}
 	assets := make([]ledgerview.Asset, len(closing))
@@ -224,7 +232,7 @@ func (h *Handler) visitStatement(ctx context.Context, request *statementRequest,
 	}
 	reconciler := statement.NewReconciler(opening, request.asset)
 	if request.start < remaining.First {
-		if err := visit(request.start, opening); err != nil {
+		if err := visit(rowGroup{ledger: request.start, rows: opening}); err != nil {
 			return err
 		}
 	}
@@ -234,7 +242,7 @@ func (h *Handler) visitStatement(ctx context.Context, request *statementRequest,
 	if err := reconciler.CheckClosing(closing); err != nil {
 		return err
 	}
-	return visit(remaining.Last+1, closing)
+	return visit(rowGroup{ledger: remaining.Last + 1, rows: closing})
 }
 
 func (h *Handler) visitMovements(ctx context.Context, request *statementRequest, within chain.Range, visit visitRowsFunc, reconciler *statement.Reconciler) error {
@@ -246,9 +254,13 @@ func (h *Handler) visitMovements(ctx context.Context, request *statementRequest,
 		}
 		return max((request.limit-rowCount)*ledgerCount/max(rowCount, 1), 2)
 	}
-	candidates := h.searchStatementLedgers(ctx, request, within)
+	candidates, scope := h.searchStatementLedgers(ctx, request, within), request.getScope()
 	for activity, err := range mapLedgers(ctx, candidates, getWindow, func(ctx context.Context, sequence chain.Sequence) (*statement.Activity, error) {
-		return h.readActivity(ctx, request.account.Key, sequence)
+		activity, err := h.readActivity(ctx, scope, sequence)
+		if err != nil {
+			return nil, err
+		}
+		return activity, h.selectOtherPayments(ctx, request, activity)
 	}) {
 		if err == nil {
 			rows, err = reconciler.AppendRows(rows[:0], activity)
@@ -262,7 +274,7 @@ func (h *Handler) visitMovements(ctx context.Context, request *statementRequest,
 			}
 		}
 		ledgerCount++
-		if err := visit(activity.Ledger, rows); err != nil {
+		if err := visit(rowGroup{activity.Ledger, rows, activity.OtherPayments}); err != nil {
 			return err
 		}
 	}
@@ -270,11 +282,14 @@ func (h *Handler) visitMovements(ctx context.Context, request *statementRequest,
 }
 
 type statementReply struct {
-	Account    string             `json:"account"`
-	From       chain.Sequence     `json:"from"`
-	To         chain.Sequence     `json:"to"`
-	Movements  []statement.Record `json:"movements"`
-	NextCursor *string            `json:"next_cursor"`
+	Account   string             `json:"account"`
+	From      chain.Sequence     `json:"from"`
+	To        chain.Sequence     `json:"to"`
+	Movements []statement.Record `json:"movements"`
+	// OtherPayments is nil unless the statement is a search.
+	OtherPayments []statement.Record `json:"other_payments,omitzero"`
+	Notes         []string           `json:"notes"`
+	NextCursor    *string            `json:"next_cursor"`
 }
 
 func (h *Handler) serveStatement(ctx context.Context, writer *replyWriter, httpRequest *http.Request) error {
@@ -286,6 +301,10 @@ func (h *Handler) serveStatement(ctx context.Context, writer *replyWriter, httpR
 		header := http.Header{
 			"Content-Type":        {"text/csv; charset=utf-8"},
 			"Content-Disposition": {fmt.Sprintf(`attachment; filename="statement-%s-%d-%d.csv"`, request.account, request.ledgers.First, request.ledgers.Last)},
+			"Ledgersync-Note":     request.listNotes(),
+		}
+		if request.isSearch() {
+			header.Add("Ledgersync-Note", "Failed payments and unclaimed balances are listed only in JSON.")
 		}
 		return writeDelimitedStream(writer, httpRequest, header, func(output io.Writer) error { return h.writeStatementCSV(ctx, output, request) })
 	}
@@ -298,6 +317,9 @@ func (h *Handler) serveStatement(ctx context.Context, writer *replyWriter, httpR
 
 func (h *Handler) readStatementPage(ctx context.Context, request *statementRequest) (*statementReply, error) {
 	reply := &statementReply{Account: request.account.String(), From: request.ledgers.First, To: request.ledgers.Last, Movements: []statement.Record{}}
+	if request.isSearch() {
+		reply.OtherPayments = []statement.Record{}
+	}
 	formatter, ledgerCount := statement.NewFormatter(request.account), 0
 	start, deadline := time.Now(), time.Time{}
 	for group, err := range h.readStatement(ctx, request) {
@@ -315,14 +337,20 @@ func (h *Handler) readStatementPage(ctx context.Context, request *statementReque
 			reply.Movements = append(reply.Movements, formatter.FormatRecord(&group.rows[next]))
 		}
 		if next < len(group.rows) {
-			reply.NextCursor = new(fmt.Sprintf(statementCursorFormat, reply.To, group.ledger, next))
+			reply.NextCursor = new(fmt.Sprintf(request.getCursorFormat(), reply.To, group.ledger, next))
 			break
 		}
-		if group.ledger <= reply.To && (ledgerCount >= maxStatementLedgers || time.Now().After(deadline)) {
-			reply.NextCursor = new(fmt.Sprintf(statementCursorFormat, reply.To, group.ledger+1, 0))
+		// They belong to the page that completes their ledger.
+		for index := range group.otherPayments {
+			reply.OtherPayments = append(reply.OtherPayments, formatter.FormatRecord(&group.otherPayments[index]))
+		}
+		isPageOver := ledgerCount >= maxStatementLedgers || len(reply.OtherPayments) >= request.limit || time.Now().After(deadline)
+		if isPageOver && group.ledger <= reply.To {
+			reply.NextCursor = new(fmt.Sprintf(request.getCursorFormat(), reply.To, group.ledger+1, 0))
 			break
 		}
 	}
+	reply.Notes = request.listNotes()
 	return reply, nil
 }
 

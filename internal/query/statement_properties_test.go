@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/amount"
@@ -50,11 +51,35 @@ func (n *testNode) requireFiltersSelectRows(account string, whole []statementRow
 				requireNoError(n.t, err)
 				address, parameters = muxed.Address(), ""
 			}
-			if actual := n.readStatementPages(address, fmt.Sprint(parameters, "&limit=", 1+len(expected)/3)); !reflect.DeepEqual(actual, expected) {
+			actual := n.readStatementPages(address, fmt.Sprint(parameters, "&limit=", 1+len(expected)/3))
+			if actual = n.removeIssuerRows(account, actual, column, value); !reflect.DeepEqual(actual, expected) {
 				n.t.Errorf("account %s, %s: expected %d rows, actual %d, or they differ", address, parameters, len(expected), len(actual))
 			}
 		}
 	}
+}
+
+// matchesFilter reports whether a statement with value as its filter of column has row.
+func (row statementRow) matchesFilter(column, value string) bool {
+	return row[column] == value || (column == "memo" && row["muxed_id"] == value)
+}
+
+// removeIssuerRows returns the rows of a search that the whole statement has too.
+// It compares the others with the issuer's statement of their asset, within the range of parameters.
+func (n *testNode) removeIssuerRows(account string, rows []statementRow, column, value string, parameters ...string) []statementRow {
+	rowsByAsset := map[string][]statementRow{}
+	rows = slices.DeleteFunc(rows, func(row statementRow) bool {
+		isOwn := strings.HasSuffix(row["asset"], ":"+account)
+		if isOwn {
+			rowsByAsset[row["asset"]] = append(rowsByAsset[row["asset"]], row)
+		}
+		return isOwn
+	})
+	for asset, actual := range rowsByAsset {
+		all := n.readStatementCSV(account, strings.Join(append(parameters, "asset="+asset), "&"))
+		requireEqual(n.t, slices.DeleteFunc(all, func(row statementRow) bool { return !row.matchesFilter(column, value) }), actual)
+	}
+	return rows
 }
 
 func (n *testNode) requireHistoryHasRows(account string, whole []statementRow) {
@@ -210,6 +235,9 @@ func TestStatementPropertiesOnRandomChains(t *testing.T) {
 				for _, row := range node.requireStatementProperties(account.Address()) {
 					rowCounts[row["type"]]++
 				}
+			}
+			if protocolVersion >= 10 { // Earlier protocols have bugs that change the supply, and meta without previous states.
+				node.requireIssuerStatementsAddUp(t, 127)
 			}
 			if rowCounts["trade"] == 0 || (rowCounts["adjustment"] > 0) != (protocolVersion < 8) {
 				t.Errorf("expected trades, and adjustments exactly before protocol 8; actual types %v", slices.Sorted(maps.Keys(rowCounts)))

@@ -2,8 +2,10 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -11,10 +13,7 @@ type probeReply struct {
 	Status string `json:"status"`
 }
 
-func (h *Handler) getStatus(ctx context.Context, request *http.Request) (any, error) {
-	if _, err := parseParameters(request); err != nil {
-		return nil, err
-	}
+func (h *Handler) getStatus(ctx context.Context, _ *http.Request) (any, error) {
 	shared, err := h.backend.GetStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -40,18 +39,59 @@ func replaceNilSlice[Element any](list *[]Element) {
 	}
 }
 
+// describeLag returns why the network may have ledgers well above the watermark, or "" if the node is current.
+func describeLag(reply *protocol.WatermarkReply) string {
+	switch watermark := reply.Watermark.Ledger; {
+	case reply.NotCurrent != "":
+		return reply.NotCurrent
+	case reply.State == "":
+		return "no coordinator has reported its state"
+	case reply.State != protocol.StateSynced:
+		return fmt.Sprintf("state is %s, expected %s", reply.State, protocol.StateSynced)
+	case reply.Following && reply.Target > watermark+maxReadyLagLedgers:
+		return fmt.Sprintf("watermark %d is %d ledgers behind the tip, the limit is %d", watermark, reply.Target-watermark, maxReadyLagLedgers)
+	}
+	return ""
+}
+
 func (h *Handler) getReadiness(ctx context.Context, _ *http.Request) (any, error) {
 	reply, err := h.backend.GetWatermark(ctx)
-	switch watermark := reply.Watermark.Ledger; {
-	case err != nil:
+	if err != nil {
 		// The probe needs no token, and the cause may name internal addresses.
 		return nil, newUnavailableError("no coordinator quorum confirmed the watermark")
-	case reply.NotCurrent != "":
-		return nil, newUnavailableError("%s", reply.NotCurrent)
-	case reply.State != protocol.StateSynced:
-		return nil, newUnavailableError("state is %s, expected %s", reply.State, protocol.StateSynced)
-	case reply.Following && reply.Target > watermark && reply.Target-watermark > maxReadyLagLedgers:
-		return nil, newUnavailableError("watermark %d is %d ledgers behind the tip, the limit is %d", watermark, reply.Target-watermark, maxReadyLagLedgers)
+	}
+	if lag := describeLag(&reply); lag != "" {
+		return nil, newUnavailableError("%s", lag)
 	}
 	return probeReply{"ready"}, nil
+}
+
+// watermarkReply says where the node's history ends, and so what a "latest" or "not found" covers.
+type watermarkReply struct {
+	Ledger    chain.Sequence `json:"ledger"`
+	ClosedAt  *string        `json:"closed_at"` // nil below firstClosedLedger
+	Following bool           `json:"following"`
+	// Warning has the conditions of /readyz.
+	Warning *string `json:"warning"`
+}
+
+func (h *Handler) getWatermark(ctx context.Context, _ *http.Request) (any, error) {
+	current, err := h.backend.GetWatermark(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reply := &watermarkReply{Ledger: current.Watermark.Ledger, Following: current.Following}
+	if reply.Ledger >= firstClosedLedger {
+		reply.ClosedAt = new(formatTime(current.Watermark.CloseTime))
+	}
+	switch lag := describeLag(&current); {
+	case lag == "":
+	case current.State == protocol.StateHalted:
+		reply.Warning = new("The node is halted.")
+	case current.Target > reply.Ledger+1:
+		reply.Warning = new(fmt.Sprintf("The node is %d ledgers behind.", current.Target-reply.Ledger))
+	default:
+		reply.Warning = new("The node may be behind: " + lag + ".")
+	}
+	return reply, nil
 }

@@ -3,8 +3,11 @@
 package statement
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+
+	"github.com/stellar/go-stellar-sdk/amount"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -35,10 +38,31 @@ type Row struct {
 	// MuxedID is that of the account's own side.
 	MuxedID uint64
 	IsMuxed bool
+	// HasNoBalance marks an issuer's movement of its own asset, and the elements of Activity.OtherPayments.
+	HasNoBalance bool
+	// LargeAmount, a signed decimal, replaces an Amount above 63 bits, which an issuer can exchange with a contract.
+	LargeAmount string
 }
 
-// HasAmount reports whether r is a movement, and not an opening or closing balance.
-func (r *Row) HasAmount() bool { return r.Type != TypeOpeningBalance && r.Type != TypeClosingBalance }
+// HasAmount reports whether Amount is valid. An opening or closing balance has none, and a failed payment may have none.
+func (r *Row) HasAmount() bool {
+	return r.Type != TypeOpeningBalance && r.Type != TypeClosingBalance && (r.Amount != 0 || !r.HasNoBalance)
+}
+
+// Scope selects the activity of an account. By default that is the changes of its balances.
+type Scope struct {
+	Account [32]byte
+	// HasIssuerRows adds the movements of the assets that the account issues.
+	HasIssuerRows bool
+	// IssuedAssetName, if not nil, adds that asset's contract events, which name the issuer only within CODE:ISSUER.
+	IssuedAssetName []byte
+	// HasOtherPayments fills Activity.OtherPayments.
+	HasOtherPayments bool
+}
+
+func (s *Scope) mayInclude(transaction *ledgerview.Transaction) bool {
+	return transaction.MayAffectAccount(s.Account) || (s.IssuedAssetName != nil && bytes.Contains(transaction.Meta, s.IssuedAssetName))
+}
 
 // posting is a row whose balance is not known yet.
 type posting struct {
@@ -52,20 +76,30 @@ type posting struct {
 
 // Activity is what one ledger did to one account. It does not retain the ledger.
 type Activity struct {
-	Ledger   chain.Sequence
-	postings []posting
+	Ledger chain.Sequence
+	// OtherPayments holds the payments that were addressed to the account by a transaction that did not credit it.
+	OtherPayments []Row
+	postings      []posting
 	// initial holds, for each changed asset, the balance before the ledger, or nil where the meta omits it.
 	initial map[ledgerview.Asset]*int64
 }
 
-// ExtractActivity returns the activity of account in the transactions, with meta,
+// HasClaim reports whether the account claimed balance in the activity.
+func (a *Activity) HasClaim(balance movement.Address) bool {
+	return slices.ContainsFunc(a.postings, func(current posting) bool {
+		return current.Type == movement.TypeClaimClaimableBalance && current.Counterparty == balance
+	})
+}
+
+// ExtractActivity returns the activity within scope of the transactions, with meta,
 // of one ledger. Unlike Reconciler.AppendRows, it may run for many ledgers at once.
-func ExtractActivity(account [32]byte, ledger chain.Sequence, closeTime int64, transactions []ledgerview.Transaction, networkID chain.Hash) (*Activity, error) {
+func ExtractActivity(scope Scope, ledger chain.Sequence, closeTime int64, transactions []ledgerview.Transaction,
+	networkID chain.Hash) (*Activity, error) {
 	var extractors []extractor
 	activity, movementCount := &Activity{Ledger: ledger, initial: map[ledgerview.Asset]*int64{}}, 0
 	for index := range transactions {
 		stored := &transactions[index]
-		if !stored.MayAffectAccount(account) {
+		if !scope.mayInclude(stored) {
 			continue
 		}
 		transaction, err := movement.Parse(stored, networkID)
@@ -73,10 +107,19 @@ func ExtractActivity(account [32]byte, ledger chain.Sequence, closeTime int64, t
 			return nil, fmt.Errorf("ledger %d: %w", ledger, err)
 		}
 		template := Row{Ledger: ledger, CloseTime: closeTime, Hash: stored.Hash}
-		if template.Memo, err = getOwnMemo(stored.Envelope, account); err != nil {
+		if template.Memo, err = getOwnMemo(stored.Envelope, scope.Account); err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", ledger, err)
 		}
-		extractors = append(extractors, extractor{activity, account, template, transaction.Movements, transaction.Changes})
+		if scope.HasOtherPayments {
+			rows, err := listOtherPayments(scope.Account, transaction, template)
+			if err != nil {
+				return nil, fmt.Errorf("ledger %d: %w", ledger, err)
+			}
+			activity.OtherPayments = append(activity.OtherPayments, rows...)
+		}
+		extractors = append(extractors, extractor{
+			activity, scope.Account, scope.HasIssuerRows, template, transaction.Movements, transaction.Changes,
+		})
 		movementCount += len(transaction.Movements)
 	}
 	activity.postings = make([]posting, 0, movementCount+len(extractors))
@@ -119,10 +162,11 @@ func (s step) precedes(other step) bool {
 // extractor consumes the movements and changes of one transaction, which are both ordered by step.
 type extractor struct {
 	*Activity
-	account   [32]byte
-	template  Row
-	movements []movement.Movement
-	changes   []ledgerview.Change
+	account       [32]byte
+	hasIssuerRows bool
+	template      Row
+	movements     []movement.Movement
+	changes       []ledgerview.Change
 }
 
 // addSteps adds the remaining steps up to lastStage.
@@ -166,7 +210,7 @@ func (e *extractor) addStep(current step) {
 	// The movements of an asset whose balance did not change must cancel.
 	for index := start; index < end; index++ {
 		asset := e.postings[index].Asset
-		if slices.ContainsFunc(e.postings[end:], func(added posting) bool { return added.Asset == asset }) {
+		if e.postings[index].HasNoBalance || slices.ContainsFunc(e.postings[end:], func(added posting) bool { return added.Asset == asset }) {
 			continue
 		}
 		adjustment := posting{Row: e.template}
@@ -184,22 +228,38 @@ func (e *extractor) addStep(current step) {
 
 // addMovement adds the account's sides of a movement, whose step made changes. An issuer has no balance of its own asset.
 func (e *extractor) addMovement(current *movement.Movement, changes []ledgerview.Change) {
-	if current.Asset.IsIssuedBy(e.account) || (current.Amount == 0 && current.Type != movement.TypeCreateAccount) {
+	isIssuer := current.Asset.IsIssuedBy(e.account)
+	if isIssuer && !e.hasIssuerRows {
+		return
+	}
+	var largeAmount string
+	if isIssuer && current.LargeAmount != nil {
+		largeAmount = amount.String128(*current.LargeAmount)
+	} else if current.Amount == 0 && current.Type != movement.TypeCreateAccount {
 		return
 	}
 	isDebit, isCredit := current.From.IsAccount(e.account) && !current.SkipsDebit, current.To.IsAccount(e.account) && !current.SkipsCredit
-	newSide := func(own, other movement.Address, amount int64) posting {
+	if !isDebit && !isCredit {
+		return
+	}
+	newSide := func(own, other movement.Address, stroops int64) posting {
 		row := e.template
-		row.Type, row.Asset, row.Amount, row.Counterparty, row.MuxedID, row.IsMuxed = current.Type, current.Asset, amount, other, own.MuxedID, own.IsMuxed
+		row.Type, row.Asset, row.Amount, row.Counterparty = current.Type, current.Asset, stroops, other
+		row.MuxedID, row.IsMuxed = own.MuxedID, own.IsMuxed
+		row.HasNoBalance = isIssuer
 		return posting{Row: row}
+	}
+	debit, credit := newSide(current.From, current.To, -current.Amount), newSide(current.To, current.From, current.Amount)
+	if largeAmount != "" {
+		debit.LargeAmount, credit.LargeAmount = "-"+largeAmount, largeAmount
 	}
 	switch {
 	case isDebit && isCredit:
-		e.addSelfTransfer(newSide(current.From, current.To, -current.Amount), newSide(current.To, current.From, current.Amount), changes)
+		e.addSelfTransfer(debit, credit, changes)
 	case isDebit:
-		e.postings = append(e.postings, newSide(current.From, current.To, -current.Amount))
-	case isCredit:
-		e.postings = append(e.postings, newSide(current.To, current.From, current.Amount))
+		e.postings = append(e.postings, debit)
+	default:
+		e.postings = append(e.postings, credit)
 	}
 }
 
@@ -207,6 +267,8 @@ func (e *extractor) addMovement(current *movement.Movement, changes []ledgerview
 // first. That of an issued asset has no rows if it did not load the trust line, as before protocol 3.
 func (e *extractor) addSelfTransfer(debit, credit posting, changes []ledgerview.Change) {
 	switch key := ledgerview.EncodeBalanceKey(e.account, debit.Asset); {
+	case debit.HasNoBalance:
+		e.postings = append(e.postings, debit, credit)
 	case debit.Type != movement.TypePayment || debit.Asset == ledgerview.NativeAsset:
 		debit.isUncheckedDebit = debit.Type == movement.TypePayment
 		e.postings = append(e.postings, debit, credit)

@@ -18,9 +18,9 @@ type Record struct {
 	TransactionHash     *string `json:"transaction_hash"`
 	OperationIndex      *int    `json:"operation_index"`
 	Type                string  `json:"type"`
-	Asset               string  `json:"asset"`
+	Asset               *string `json:"asset"`
 	Amount              *string `json:"amount"`
-	Balance             string  `json:"balance"`
+	Balance             *string `json:"balance"`
 	Counterparty        *string `json:"counterparty"`
 	CounterpartyMuxedID *string `json:"counterparty_muxed_id"`
 	Memo                *string `json:"memo"`
@@ -68,19 +68,23 @@ func (f *Formatter) formatFields(row *Row) [len(columns)]string {
 	}
 	f.previous = *row
 	asset, isKnown := f.assets[row.Asset]
-	if !isKnown {
+	if !isKnown && row.Asset != "" {
 		asset = row.Asset.String()
 		f.assets[row.Asset] = asset
 	}
-	var operationIndex, amount string
+	var operationIndex, balance string
+	amount := row.LargeAmount
 	if row.OperationIndex >= 0 {
 		operationIndex = strconv.Itoa(row.OperationIndex)
 	}
 	if row.HasAmount() {
 		amount = movement.FormatAmount(row.Amount)
 	}
+	if !row.HasNoBalance {
+		balance = movement.FormatAmount(row.Balance)
+	}
 	return [...]string{
-		f.account, f.ledger, f.closedAt, f.hash, operationIndex, string(row.Type), asset, amount, movement.FormatAmount(row.Balance),
+		f.account, f.ledger, f.closedAt, f.hash, operationIndex, string(row.Type), asset, amount, balance,
 		row.Counterparty.Unmux().String(), formatMuxedID(row.Counterparty.MuxedID, row.Counterparty.IsMuxed), row.Memo, formatMuxedID(row.MuxedID, row.IsMuxed),
 	}
 }
@@ -95,7 +99,8 @@ func (f *Formatter) FormatRecord(row *Row) Record {
 		return new(fields[column])
 	}
 	record := Record{
-		Ledger: uint32(row.Ledger), ClosedAt: fields[2], TransactionHash: getOptional(3), Type: fields[5], Asset: fields[6], Amount: getOptional(7), Balance: fields[8],
+		Ledger: uint32(row.Ledger), ClosedAt: fields[2], TransactionHash: getOptional(3),
+		Type: fields[5], Asset: getOptional(6), Amount: getOptional(7), Balance: getOptional(8),
 		Counterparty: getOptional(9), CounterpartyMuxedID: getOptional(10), Memo: getOptional(11), MuxedID: getOptional(12),
 	}
 	if row.OperationIndex >= 0 {
@@ -128,8 +133,10 @@ func (f *Formatter) AppendRecordCSV(text []byte, record *Record) []byte {
 		operationIndex = strconv.Itoa(*record.OperationIndex)
 	}
 	return appendFields(text, [...]string{
-		f.account, strconv.FormatUint(uint64(record.Ledger), 10), record.ClosedAt, getText(record.TransactionHash), operationIndex, record.Type, record.Asset, getText(record.Amount),
-		record.Balance, getText(record.Counterparty), getText(record.CounterpartyMuxedID), cmp.Or(string(record.MemoBytes), getText(record.Memo)), getText(record.MuxedID),
+		f.account, strconv.FormatUint(uint64(record.Ledger), 10), record.ClosedAt, getText(record.TransactionHash),
+		operationIndex, record.Type, getText(record.Asset), getText(record.Amount),
+		getText(record.Balance), getText(record.Counterparty), getText(record.CounterpartyMuxedID),
+		cmp.Or(string(record.MemoBytes), getText(record.Memo)), getText(record.MuxedID),
 	})
 }
 

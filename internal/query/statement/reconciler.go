@@ -55,6 +55,10 @@ func (r *Reconciler) AppendRows(rows []Row, activity *Activity) ([]Row, error) {
 		if r.isIgnored(current.Asset) {
 			continue
 		}
+		if current.HasNoBalance {
+			rows = append(rows, current.Row)
+			continue
+		}
 		balance, err := r.getBalance(current.Asset, activity.Ledger)
 		if err != nil {
 			return nil, err

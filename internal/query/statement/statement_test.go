@@ -48,7 +48,7 @@ func checkLedger(t *testing.T, ledger *chain.Ledger, networkID chain.Hash, state
 		keysByAccount[owner] = append(keysByAccount[owner], key)
 	}
 	for account, keys := range keysByAccount {
-		activity, err := statement.ExtractActivity(account, ledger.Sequence, 0, transactions, networkID)
+		activity, err := statement.ExtractActivity(statement.Scope{Account: account}, ledger.Sequence, 0, transactions, networkID)
 		requireNoError(t, err)
 		rows, err := statement.NewSparseReconciler(func(asset ledgerview.Asset, _ chain.Sequence) (int64, error) {
 			key := ledgerview.EncodeBalanceKey(account, asset)
@@ -124,7 +124,8 @@ func TestRowsThatContradictABalanceAreAnError(t *testing.T) {
 	requireNoError(t, err)
 	transaction, err := movement.Parse(&transactions[0], source.NetworkID)
 	requireNoError(t, err)
-	activity, err := statement.ExtractActivity(transaction.GetOperationSource(0).Key, ledger.Sequence, 0, transactions, source.NetworkID)
+	scope := statement.Scope{Account: transaction.GetOperationSource(0).Key}
+	activity, err := statement.ExtractActivity(scope, ledger.Sequence, 0, transactions, source.NetworkID)
 	requireNoError(t, err)
 	if _, err := statement.NewReconciler([]statement.Row{{Asset: ledgerview.NativeAsset, Balance: -1}}, "").AppendRows(nil, activity); !errors.Is(err, statement.ErrUnbalanced) {
 		t.Errorf("wrong opening balance: expected ErrUnbalanced, actual %v", err)

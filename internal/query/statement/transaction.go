@@ -22,7 +22,9 @@ func ListMovements(rows []Row, hash chain.Hash) []Movement {
 	for index := range rows {
 		if rows[index].Hash == hash {
 			record := formatter.FormatRecord(&rows[index])
-			movements = append(movements, Movement{record.OperationIndex, record.Type, record.Asset, record.Amount, record.Counterparty, record.MuxedID})
+			movements = append(movements, Movement{
+				record.OperationIndex, record.Type, *record.Asset, record.Amount, record.Counterparty, record.MuxedID,
+			})
 		}
 	}
 	return movements
@@ -37,6 +39,6 @@ func IsInHistory(account [32]byte, transaction *ledgerview.Transaction, networkI
 	if isAffected, err := transaction.AffectsAccount(account); isAffected || err != nil || transaction.Meta == nil {
 		return isAffected, err
 	}
-	activity, err := ExtractActivity(account, 0, 0, []ledgerview.Transaction{*transaction}, networkID)
+	activity, err := ExtractActivity(Scope{Account: account}, 0, 0, []ledgerview.Transaction{*transaction}, networkID)
 	return err == nil && len(activity.postings) > 0, err
 }

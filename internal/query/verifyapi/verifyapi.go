@@ -76,14 +76,6 @@ func NewHandler(checker Checker) http.Handler {
 	return mux
 }
 
-// ListParameters returns the names of the query parameters that path takes.
-func ListParameters(path string) []string {
-	if path == SegmentsPath {
-		return []string{"from", "to"}
-	}
-	return nil
-}
-
 func (h *handler) serveSegments(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
 	first, firstErr := strconv.ParseUint(query.Get("from"), 10, 32)

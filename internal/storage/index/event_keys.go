@@ -13,8 +13,8 @@ import (
 const maxIndexedTopics = 4
 
 var (
-	clawbackTopicKey      = newSymbolTopicKey("clawback")
-	authorizationTopicKey = newSymbolTopicKey("set_authorized")
+	clawbackTopicKey      = NewSymbolTopicKey("clawback")
+	authorizationTopicKey = NewSymbolTopicKey("set_authorized")
 )
 
 // NewContractKey returns the key of the ledgers with an event of a contract. For
@@ -23,7 +23,8 @@ func NewContractKey(contractID chain.Hash) Key { return newTaggedKey(kindEvent, 
 
 func newTopicKey(topic []byte) Key { return newTaggedKey(kindEvent, 't', topic) }
 
-func newSymbolTopicKey(name xdr.ScSymbol) Key {
+// NewSymbolTopicKey returns the key of the ledgers with a contract call's event that has name among its indexed topics.
+func NewSymbolTopicKey(name xdr.ScSymbol) Key {
 	topic, _ := xdr.ScVal{Type: xdr.ScValTypeScvSymbol, Sym: &name}.MarshalBinary() // fails only for a long name
 	return newTopicKey(topic)
 }

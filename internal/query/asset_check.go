@@ -1,0 +1,81 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
+)
+
+// A mistyped asset names another one, whose empty answer looks valid.
+
+// requirePastEntry returns an error, which calls the entry name, unless ledgerKey has existed at some ledger up to the watermark.
+func (h *Handler) requirePastEntry(ctx context.Context, ledgerKey []byte, name string) error {
+	// The ledgers that this store knows to be synced need no quorum.
+	version, err := h.findVersion(ctx, ledgerKey, h.backend.GetReportedLedger())
+	if err != nil || version.Ledger != 0 {
+		return err
+	}
+	watermark, err := h.getSyncedWatermark(ctx)
+	if err != nil {
+		return err
+	}
+	version, err = h.findVersion(ctx, ledgerKey, watermark.Ledger)
+	if err == nil && version.Ledger == 0 {
+		return newNotFoundError("%s does not exist at or before the watermark ledger %d", name, watermark.Ledger)
+	}
+	return err
+}
+
+// checkAsset returns an error if asset, which is not native, has had no trust line up to asOf and is likely to be mistyped:
+// one that differs only in case has had a trust line, or its issuer or pool has never existed.
+func (h *Handler) checkAsset(ctx context.Context, asset ledgerview.Asset, asOf chain.Sequence) error {
+	held, err := h.backend.SelectHeldAssets(ctx, []ledgerview.Asset{asset}, asOf)
+	if err != nil || len(held) > 0 {
+		return err
+	}
+	if !asset.IsIssued() {
+		return h.requirePastEntry(ctx, encodePoolKey(asset.GetKey()), "liquidity pool "+chain.Hash(asset.GetKey()).String())
+	}
+	held, err = h.backend.SelectHeldAssets(ctx, asset.ListCaseVariants(), asOf)
+	if err != nil {
+		return err
+	}
+	if len(held) > 0 {
+		return newAssetCaseError("no account has", asset, held[0], asOf)
+	}
+	issuer := movement.NewAccountAddress(asset.GetKey())
+	return h.requirePastEntry(ctx, ledgerview.EncodeBalanceKey(issuer.Key, ledgerview.NativeAsset), "issuer "+issuer.String())
+}
+
+// checkAccountAsset is checkAsset, but first asks the trust lines of account, since anyone can create one for any code.
+// An empty or native asset passes.
+func (h *Handler) checkAccountAsset(ctx context.Context, account [32]byte, asset ledgerview.Asset, asOf chain.Sequence) error {
+	if asset == "" || asset == ledgerview.NativeAsset {
+		return nil
+	}
+	if version, err := h.findVersion(ctx, ledgerview.EncodeBalanceKey(account, asset), asOf); err != nil || version.Ledger != 0 {
+		return err
+	}
+	if !asset.IsIssued() {
+		return h.checkAsset(ctx, asset, asOf)
+	}
+	found, err := h.findBalanceEntries(ctx, [][32]byte{account}, asOf)
+	if err != nil {
+		return err
+	}
+	variants := asset.ListCaseVariants()
+	for _, version := range found[account] {
+		if held := ledgerview.GetBalanceAsset(version.Key); slices.Contains(variants, held) {
+			return newAssetCaseError("the account has not", asset, held, asOf)
+		}
+	}
+	return h.checkAsset(ctx, asset, asOf)
+}
+
+func newAssetCaseError(subject string, requested, held ledgerview.Asset, asOf chain.Sequence) error {
+	return newNotFoundError("%s held %s up to ledger %d; asset codes are case-sensitive, and %s differs only in case",
+		subject, requested, asOf, held)
+}

@@ -1,0 +1,166 @@
+package query
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/query/statement"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
+	"ledgersync/internal/storage/index"
+)
+
+// This file decides what a statement covers: its rows, the ledgers that may have them, and the notes on what it omits.
+
+// isSearch reports whether the statement looks for the deposits of one customer.
+func (r *statementRequest) isSearch() bool { return r.memo != "" || r.account.IsMuxed }
+
+// selectsOwnAsset reports whether the statement is an issuer's of an asset that it issues.
+func (r *statementRequest) selectsOwnAsset() bool {
+	return r.asset != "" && r.asset.IsIssuedBy(r.account.Key)
+}
+
+// isComplete reports whether the statement has every change of the balances that it selects, and so opening and closing balances.
+func (r *statementRequest) isComplete() bool { return !r.isSearch() && !r.selectsOwnAsset() }
+
+func (r *statementRequest) getScope() statement.Scope {
+	scope := statement.Scope{Account: r.account.Key, HasIssuerRows: !r.isComplete(), HasOtherPayments: r.isSearch()}
+	if r.selectsOwnAsset() {
+		scope.IssuedAssetName = []byte(r.asset.String())
+	}
+	return scope
+}
+
+// matches applies the filters. A memo that is a number also matches that muxed ID, which is how a contract wallet sends it.
+func (r *statementRequest) matches(row *statement.Row) bool {
+	hasMuxedID := func(id uint64) bool { return row.IsMuxed && row.MuxedID == id }
+	switch {
+	case r.asset != "" && row.Asset != r.asset && row.Type != statement.TypeFailedContractCall:
+		return false
+	case r.account.IsMuxed && !hasMuxedID(r.account.MuxedID):
+		return false
+	}
+	return r.memo == "" || row.Memo == r.memo || (r.memoID != nil && hasMuxedID(*r.memoID))
+}
+
+// listNotes returns what the statement omits, in sentences for the reader.
+func (r *statementRequest) listNotes() (notes []string) {
+	switch {
+	case r.isBeforeAccount:
+		return []string{fmt.Sprintf("The account was created after ledger %d, so its statement is empty.", r.ledgers.Last)}
+	case r.account.IsMuxed:
+		notes = append(notes, fmt.Sprintf("Payments that have %d as their memo were not searched.", r.account.MuxedID),
+			"A search of the G address by memo finds both kinds.")
+	case r.isSearch():
+	case r.selectsOwnAsset():
+		notes = append(notes, "An issuer has no balance of its own asset. What it issued is negative, and what returned to it is positive.")
+	case r.asset == "":
+		notes = append(notes, "An asset that the account itself issues is listed only if it is selected.")
+	}
+	if !r.isSearch() {
+		notes = append(notes, "Failed payments and unclaimed balances are listed only in a search by memo or muxed ID.")
+	}
+	if r.asset == "" {
+		notes = append(notes, "Tokens that a contract keeps in its own storage are not listed.")
+	}
+	return notes
+}
+
+// searchStatementLedgers yields ledgers that include those of every matching row, by the most selective index keys.
+func (h *Handler) searchStatementLedgers(ctx context.Context, r *statementRequest, within chain.Range) iter.Seq2[chain.Sequence, error] {
+	account, batchSize := r.account.Key, r.limit+1
+	searchKey := func(key index.Key) iter.Seq2[chain.Sequence, error] {
+		return h.backend.SearchLedgers(ctx, key, within, index.Ascending, batchSize)
+	}
+	switch {
+	case r.account.IsMuxed:
+		return searchKey(index.NewMuxedKey(account, r.account.MuxedID))
+	case r.memoID != nil:
+		return mergeLedgers(searchKey(index.NewMemoKey(account, r.memo)), searchKey(index.NewMuxedKey(account, *r.memoID)), index.Ascending)
+	case r.memo != "":
+		return searchKey(index.NewMemoKey(account, r.memo))
+	case r.selectsOwnAsset():
+		return h.searchIssuerLedgers(ctx, r.asset, within)
+	case r.asset != "" && r.asset != ledgerview.NativeAsset:
+		key := index.NewEntryKey(ledgerview.EncodeBalanceKey(account, r.asset))
+		return h.searchAccountLedgers(ctx, account, key, within, index.Ascending, batchSize)
+	default:
+		return h.searchAccountLedgers(ctx, account, index.NewAccountKey(account), within, index.Ascending, batchSize)
+	}
+}
+
+// searchIssuerLedgers yields the ledgers in which asset may have moved from or to its issuer.
+// The mints, burns and clawbacks of the asset's contract do not name the issuer.
+func (h *Handler) searchIssuerLedgers(ctx context.Context, asset ledgerview.Asset, within chain.Range) iter.Seq2[chain.Sequence, error] {
+	return func(yield func(chain.Sequence, error) bool) {
+		networkID, err := h.getNetworkID()
+		candidates := intersectionSet{
+			h.newKeyUnion(index.NewAccountKey(asset.GetKey()), index.NewAccountTopicKey(asset.GetKey()), index.NewSymbolTopicKey(movement.EventMint),
+				index.NewSymbolTopicKey(movement.EventBurn), index.NewSymbolTopicKey(movement.EventClawback)),
+			h.newKeyUnion(index.NewContractKey(asset.ComputeContractID(networkID))),
+		}
+		for err == nil && within.Count() > 0 {
+			var next chain.Sequence
+			next, err = candidates.seek(ctx, within)
+			if err == nil && next == within.First {
+				if !yield(next, nil) {
+					return
+				}
+				next++
+			}
+			within.First = next
+		}
+		if err != nil {
+			yield(0, err)
+		}
+	}
+}
+
+// selectOtherPayments keeps the matching other payments of activity, with the state of claimable balances at the statement's end.
+func (h *Handler) selectOtherPayments(ctx context.Context, request *statementRequest, activity *statement.Activity) error {
+	activity.OtherPayments = slices.DeleteFunc(activity.OtherPayments, func(row statement.Row) bool { return !request.matches(&row) })
+	for rowIndex := range activity.OtherPayments {
+		row := &activity.OtherPayments[rowIndex]
+		if row.Type != statement.TypeUnclaimedBalance {
+			continue
+		}
+		state, err := h.findClaimState(ctx, request, row.Counterparty)
+		if err != nil {
+			return err
+		}
+		row.Type = state
+	}
+	return nil
+}
+
+// findClaimState returns what has become of a claimable balance by the end of the statement.
+func (h *Handler) findClaimState(ctx context.Context, request *statementRequest, balance movement.Address) (movement.Type, error) {
+	ledgerKey := binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeClaimableBalance))
+	ledgerKey = binary.BigEndian.AppendUint32(ledgerKey, uint32(xdr.ClaimableBalanceIdTypeClaimableBalanceIdTypeV0))
+	version, err := h.findVersion(ctx, append(ledgerKey, balance.Key[:]...), request.ledgers.Last)
+	if err != nil || version.Entry != nil {
+		return statement.TypeUnclaimedBalance, err
+	}
+	removal, err := h.readActivity(ctx, statement.Scope{Account: request.account.Key, HasIssuerRows: true}, version.Ledger)
+	if err != nil || !removal.HasClaim(balance) {
+		return statement.TypeRemovedBalance, err
+	}
+	return statement.TypeClaimedBalance, nil
+}
+
+// checkAccountCreation is for a statement without rows. It sets request.isBeforeAccount, or fails if the account has never existed.
+func (h *Handler) checkAccountCreation(ctx context.Context, request *statementRequest) error {
+	ledgerKey := ledgerview.EncodeBalanceKey(request.account.Key, ledgerview.NativeAsset)
+	version, err := h.findVersion(ctx, ledgerKey, request.ledgers.Last)
+	if err != nil || version.Ledger != 0 {
+		return err
+	}
+	request.isBeforeAccount = true
+	return h.requirePastEntry(ctx, ledgerKey, "account "+request.account.Unmux().String())
+}
