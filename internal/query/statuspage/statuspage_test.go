@@ -57,6 +57,9 @@ func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
 	}
 	mux.HandleFunc("GET /prefix/{$}", func(writer http.ResponseWriter, _ *http.Request) { statuspage.WritePage(writer, http.StatusOK) })
 	handleJSON("status", func() any { return node.status.Load() })
+	handleJSON("watermark", func() any {
+		return map[string]any{"ledger": status.Watermark, "closed_at": "2024-12-31T10:00:00Z", "following": true}
+	})
 	handleJSON("timeline", func() any {
 		var timeline protocol.Timeline
 		for index := range 360 {
@@ -79,7 +82,7 @@ func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
 	handleJSON("accounts/{id}", func() any {
 		return map[string]any{"id": markup, "ledger": 5, "balances": []map[string]any{
 			{"asset_type": "credit_alphanum4", "asset_code": "code" + markup, "asset_issuer": markup, "balance": "1.5", "is_authorized": false},
-			{"asset_type": "liquidity_pool_shares", "liquidity_pool_id": strings.Repeat("cd", 32), "balance": "2.5", "is_authorized": false},
+			{"asset_type": "liquidity_pool_shares", "liquidity_pool_id": strings.Repeat("cd", 32), "balance": "2.5", "is_authorized": true},
 		}}
 	})
 	handleJSON("liquidity_pools/{id}", func() any {

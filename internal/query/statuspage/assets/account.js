@@ -2,7 +2,7 @@
 
 /**
  * @typedef {Record<string, unknown> & {asset_type: string, balance: string, is_authorized?: boolean}} Balance
- * @typedef {Movement & {ledger: number, closed_at: string, transaction_hash: string | null, balance: string, memo: string | null}} StatementRow
+ * @typedef {Movement & {ledger: number, closed_at: string, transaction_hash: string | null, balance: string | null, memo: string | null}} StatementRow
  */
 
 // A lookup with one of these parameters lists movements in place of transactions.
@@ -16,8 +16,7 @@ function describeBalances(balances, ledger) {
   return [
     createElement("h3", "", "Balances after ledger ", createLookupLink(ledger), balances.length > 1 ? `, in ${formatCount(balances.length)} assets` : ""),
     createElement("div", "scroll balances", createTable(["Asset", ">Balance"], balances.map((line) => {
-      // The trust line of a pool has no flags of its own.
-      const isFrozen = line.is_authorized === false && line.asset_type !== "liquidity_pool_shares";
+      const isFrozen = line.is_authorized === false;
       return [createElement("span", "", createAsset(getAsset(line, "asset"), ledger),
         ...(isFrozen ? [" ", createElement("span", "colored failure", "frozen: not authorized by the issuer")] : [])), line.balance];
     }))),
@@ -43,99 +42,187 @@ async function listStatementAssets(account, range) {
 }
 
 /**
+ * Returns the asset with code that account issues, in a list that is empty if it has no holder.
+ * @param {string} account
+ * @param {string} code
+ * @param {number} ledger
+ */
+async function listOwnAsset(account, code, ledger) {
+  const asset = `${code}:${account}`;
+  const page = await fetchJSON(`v1/assets/${asset}/holders?ledger=${ledger}&limit=1`);
+  return page.holders.length > 0 || page.next_cursor ? [asset] : [];
+}
+
+/**
  * Converts a search to a request for a statement, and its last ledger.
  * @param {string} account
  * @param {Lookup} search
+ * @param {Coverage} coverage
  */
-async function resolveSearch(account, { memo, muxed_id: muxedID, asset = "", from = "", to, at }) {
-  const latest = /^latest$/i.test(from) ? await resolveLedger(at) : undefined;
-  const { ledger, time, notes } = latest && !to ? latest : await resolveLedger(to || at);
+async function resolveSearch(account, { memo, muxed_id: muxedID, asset = "", from = "", to, at }, coverage) {
+  const latest = /^latest$/i.test(from) ? await resolveLedger(coverage, at) : undefined;
+  const { ledger, time, notes } = latest && !to ? latest : await resolveLedger(coverage, to || at);
   const start = latest ? { from: String(latest.ledger) } : isLedgerNumber(from) ? { from: from.replaceAll(",", "") } : { from_time: from };
   // Only by its times can the node tell a reversed range from one in which no ledger closed.
   const range = { ...start, ...(time ? { to_time: time } : { to: String(ledger) }) };
+  const listAssets = async () => {
+    const held = await listStatementAssets(account, range);
+    return held.some((name) => name.startsWith(`${asset}:`)) ? held : [...held, ...(await listOwnAsset(account, asset, ledger))];
+  };
   return {
     path: `v1/accounts/${muxedID ? formatMuxedAddress(account, muxedID) : account}/statement${memo ? `?memo=${parseMemo(memo)}` : ""}`, ledger, notes,
-    filters: { asset: await parseAsset(asset, () => listStatementAssets(account, range)), ...range },
+    filters: { asset: await parseAsset(asset, listAssets), ...range },
   };
+}
+
+/**
+ * @param {StatementRow[]} rows
+ * @param {string} account
+ * @param {boolean} isCredited false for payments whose transaction did not credit the account
+ */
+function createMovementTable(rows, account, isCredited) {
+  const headings = ["Transaction", "Ledger", "Closed", "Type", ">Amount", "Asset", "Counterparty", "Memo", "Muxed ID", ...(isCredited ? [">Balance"] : [])];
+  return createTable(headings, rows.map((row) => [
+    row.transaction_hash ? createTransactionLink(row.transaction_hash, account) : "", createLookupLink(row.ledger), formatCloseTime(row.closed_at, row.ledger),
+    createElement("span", isCredited ? "" : row.type === "claimed_balance" ? "colored ok" : "colored failure", formatLabel(row.type)), isCredited ? createAmount(row.amount) : row.amount ?? "unknown",
+    row.asset ? createAsset(row.asset, row.ledger) : "", row.counterparty ? createParty(row.counterparty) : "",
+    createMemo(row), row.muxed_id ?? "", ...(isCredited ? [row.balance ?? "none: the issuer"] : []),
+  ]));
+}
+
+/**
+ * @param {Lookup} lookup
+ * @param {number} ledger the last that was searched
+ * @param {boolean} isPartial true if the search has other pages
+ */
+function createNoMatchNotice(lookup, ledger, isPartial) {
+  if (isPartial) return createElement("p", "colored warning", "This page has no movement.");
+  const trimmedMemo = lookup.memo?.trim();
+  const hint = lookup.memo === trimmedMemo ? [] : [" The memo starts or ends with white space. ", createLink("Search without it", { ...lookup, memo: trimmedMemo })];
+  return createElement("p", "colored warning", `No match up to ledger ${formatCount(ledger)}.`, ...hint);
 }
 
 /**
  * @param {string} account
  * @param {Lookup} lookup
+ * @param {Coverage} coverage
  */
-async function describeMovements(account, lookup) {
-  const { path, filters, ledger, notes } = await resolveSearch(account, lookup);
+async function describeMovements(account, lookup, coverage) {
+  const { path, filters, ledger, notes } = await resolveSearch(account, lookup, coverage);
   // A cursor has the end of its statement, which the watermark may have passed since.
-  const { items, nextCursor } = await fetchPage(path, "movements", lookup.pages ? { ...filters, to: "", to_time: "" } : filters, lookup);
+  const page = await fetchPage(path, "movements", lookup.pages ? { ...filters, to: "", to_time: "" } : filters, lookup);
+  const { items, nextCursor, other_payments: otherPayments = [], notes: omissions = [] } = page;
   const cursorEnd = lookup.pages ? Number.parseInt(lookup.pages) : ledger;
   const endNotes = cursorEnd < ledger ? [createElement("p", "colored warning", `These pages end at ledger ${formatCount(cursorEnd)}, which was the latest when the search began.`)] : [];
   const memoNotes = !lookup.memo || parseMemo(lookup.memo) === encodeURIComponent(lookup.memo) ? []
     : [createElement("p", "muted", "The label in parentheses is not taken as part of the memo. ", createLink("Search with it", { ...lookup, pages: "", memo: `${lookup.memo} (text)` }))];
-  const trimmedMemo = lookup.memo?.trim();
-  const hint = lookup.memo === trimmedMemo ? [] : [" The memo starts or ends with white space. ", createLink("Search without it", { ...lookup, memo: trimmedMemo })];
-  const list = items.length === 0 ? createElement("p", "colored warning", ...(lookup.pages ? ["No more."] : [`No match up to ledger ${formatCount(ledger)}.`, ...hint]))
-    : createTable(["Transaction", "Ledger", "Closed", "Type", ">Amount", "Asset", "Counterparty", "Memo", "Muxed ID", ">Balance"], items.map((/** @type {StatementRow} */ row) => [
-      row.transaction_hash ? createTransactionLink(row.transaction_hash, account) : "", createLookupLink(row.ledger), formatCloseTime(row.closed_at, row.ledger),
-      formatLabel(row.type), createAmount(row.amount), createAsset(row.asset, row.ledger), row.counterparty ? createParty(row.counterparty) : "",
-      createMemo(row), row.muxed_id ?? "", row.balance,
-    ]));
+  const isPartial = Boolean(lookup.pages || nextCursor);
+  const list = createElement("div", "",
+    items.length > 0 ? createMovementTable(items, account, true)
+      : otherPayments.length > 0 && !isPartial ? createElement("p", "colored warning", `No direct payment matches up to ledger ${formatCount(ledger)}.`)
+        : createNoMatchNotice(lookup, ledger, isPartial),
+    ...(otherPayments.length > 0 ? [createElement("h3", "", "Failed payments and claimable balances that match"), createMovementTable(otherPayments, account, false)] : []));
   return [
     createElement("h3", "", "Movements, oldest first. ", createLink("Show the transactions", { q: account, at: lookup.at })),
-    ...(endNotes.length > 0 && (lookup.to || lookup.at) ? endNotes : lookup.to ? notes : []), ...memoNotes, ...addPageLinks(list, lookup, nextCursor),
+    ...(endNotes.length > 0 ? endNotes : lookup.to ? notes : []), ...memoNotes, ...addPageLinks(list, lookup, nextCursor),
+    createElement("p", "muted", omissions.join(" ")),
   ];
 }
 
 /**
+ * Fails if the statement has no row. Its file would look like a complete answer.
+ * @param {string} path
+ * @param {Lookup} filters
+ */
+async function requireMovement(path, filters) {
+  let hasOtherPayments = false;
+  for (let cursor = ""; ;) {
+    const page = await fetchJSON(appendQuery(path, { ...filters, limit: "1", cursor }));
+    if (page.movements.length > 0) return;
+    hasOtherPayments ||= page.other_payments?.length > 0;
+    cursor = page.next_cursor;
+    if (!cursor) throw new Error(`No match, so no file was saved.${hasOtherPayments ? " Find lists failed payments or claimable balances that match." : ""}`);
+  }
+}
+
+/**
+ * A file outlives the page's notices, so its name says if it ends with the history of a node that is behind.
  * @param {string} account
  * @param {Lookup} search
  */
 function downloadStatement(account, search) {
   return downloadFile(`The statement of ${account}`, async () => {
-    const { path, filters, notes } = await resolveSearch(account, search);
-    const first = await fetchJSON(appendQuery(path, { ...filters, limit: "1" }));
-    if (first.movements.length === 0 && !first.next_cursor) throw new Error("No match, so no file was saved.");
-    return { path: appendQuery(path, { ...filters, format: "csv" }), notes };
+    const coverage = await fetchCoverage();
+    try {
+      const { path, filters, ledger, notes } = await resolveSearch(account, search, coverage);
+      await requireMovement(path, filters);
+      const request = { path: appendQuery(path, { ...filters, format: "csv" }), notes };
+      if (coverage instanceof Error || ledger < coverage.ledger || (coverage.following && !coverage.warning)) return request;
+      const nameSuffix = coverage.warning ? `-node-behind-history-ends-${coverage.closed_at?.replaceAll(":", "") ?? "at-genesis"}` : "";
+      return { ...request, notes: [...notes, createCoverageNotice(coverage)], nameSuffix };
+    } catch (error) {
+      throw new Error(`${formatError(error)} ${createCoverageNotice(coverage).textContent}`);
+    }
   });
+}
+
+/**
+ * Returns the form of the date and that of the search. Every button acts on what is typed in both.
+ * @param {string} account
+ * @param {Lookup} lookup
+ */
+function createAccountForms(account, lookup) {
+  /** @type {(form: HTMLElement) => Lookup} */
+  const readForm = (form) => Object.fromEntries([...form.querySelectorAll("input")].map(({ name, value }) => [name, name === "memo" ? value : value.trim()]));
+  const readLookup = () => ({ q: account, ...readForm(atForm), ...readForm(searchForm) });
+  const findMovements = () => openLookup({ ...readLookup(), movements: Object.values(readForm(searchForm)).some(Boolean) ? "" : "all" });
+  const downloadMovements = () => {
+    downloadStatement(account, readLookup());
+    if (readForm(atForm).at !== (lookup.at ?? "")) findMovements(); // so that the page shows the date of the file
+  };
+  const bound = "ledger or 2024-12-31";
+  const atForm = createForm("at-form", lookup, [["at", "As of", "latest, a ledger or 2024-12-31"]], {
+    Show: () => openLookup({ ...readLookup(), movements: lookup.movements }),
+  });
+  const searchForm = createForm("statement-form", lookup, [
+    ["memo", "Memo", "text, ID or hash"], ["muxed_id", "Muxed ID", "number"], ["asset", "Asset", "XLM or CODE:ISSUER"], ["from", "From", bound], ["to", "To", bound],
+  ], { Find: findMovements, "Download CSV": downloadMovements });
+  return { atForm, searchForm };
 }
 
 /**
  * @param {string} account
  * @param {Lookup} lookup
+ * @param {Coverage} coverage
+ * @returns {Promise<{state: Content[], results: Content[]}>}
  */
-function createSearchForm(account, lookup) {
-  const bound = "ledger or 2024-12-31";
-  return createForm("statement-form", lookup, [
-    ["memo", "Memo", "text, ID or hash", true], ["muxed_id", "Muxed ID", "number"], ["asset", "Asset", "XLM or CODE:ISSUER"], ["from", "From", bound], ["to", "To", bound],
-  ], {
-    Find: (search) => openLookup({ q: account, at: lookup.at, ...search, movements: Object.values(search).some(Boolean) ? "" : "all" }),
-    "Download CSV": (search) => downloadStatement(account, { at: lookup.at, ...search }),
-  });
+async function describeAccountData(account, lookup, coverage) {
+  const { ledger, notes } = await resolveLedger(coverage, lookup.at);
+  const list = searchParameters.some((name) => lookup[name]) ? describeMovements(account, lookup, coverage)
+    : describeTransactionPage(`v1/accounts/${account}/transactions`, { order: "desc", to: String(ledger), movements: "true" }, lookup, account);
+  // An account that was merged, or a node without meta, has a history but no balances.
+  const balances = fetchJSON(`v1/accounts/${account}?ledger=${ledger}`).then((reply) => describeBalances(reply.balances, ledger));
+  const [state, results] = await Promise.all([balances, list].map((part) => part.catch((error) => [createFailure(error)])));
+  return { state: [...notes, ...state], results };
 }
 
 /**
  * A muxed address opens its account, with a search for its ID.
  * @param {string} address
  * @param {Lookup} requested
+ * @param {Coverage} coverage
  */
-async function describeAccount(address, requested) {
+async function describeAccount(address, requested, coverage) {
   const { account, muxedID } = parseAddress(address);
   /** @type {Lookup} */
   const lookup = { ...requested, muxed_id: muxedID || requested.muxed_id };
-  const heading = [
-    ...(muxedID ? [createElement("p", "", createCode(address), ` is muxed ID ${muxedID} of`)] : []), createElement("p", "", createCode(account)),
-    createForm("at-form", lookup, [["at", "As of", "latest, a ledger or 2024-12-31"]], { Show: ({ at }) => openLookup({ ...lookup, at, pages: "" }) }),
-  ];
-  const resolved = await resolveLedger(lookup.at).catch(createFailure);
-  if (resolved instanceof HTMLElement) return [...heading, resolved];
-  const { ledger, notes } = resolved;
-  // An account that was merged, or a node without meta, has a history but no balances.
-  /** @type {{balances: Balance[]} | HTMLElement} */
-  const state = await fetchJSON(`v1/accounts/${account}?ledger=${ledger}`).catch(createFailure);
-  const list = searchParameters.some((name) => lookup[name]) ? describeMovements(account, lookup)
-    : describeTransactionPage(`v1/accounts/${account}/transactions`, { order: "desc", to: String(ledger), movements: "true" }, lookup, account);
+  const { state, results } = await describeAccountData(account, lookup, coverage)
+    .catch((error) => ({ state: [createFailure(error)], results: [createFailure(error)] }));
+  const { atForm, searchForm } = createAccountForms(account, lookup);
   return [
-    ...heading, ...notes, ...(state instanceof HTMLElement ? [state] : describeBalances(state.balances, ledger)),
-    createElement("h3", "", "Find a deposit, or make a statement"), createSearchForm(account, lookup),
-    createElement("div", "results", ...(await list.catch((error) => [createFailure(error)]))),
+    ...(muxedID ? [createElement("p", "", createCode(address), ` is muxed ID ${muxedID} of`)] : []), createElement("p", "", createCode(account)),
+    atForm, createElement("div", "state", ...state), createElement("h3", "", "Find a deposit, or make a statement"), searchForm,
+    createElement("p", "muted", "A number in Memo also finds that muxed ID. A file has only what moved, and has an asset that this account issues only if it is searched for."),
+    createElement("div", "results", createCoverageNotice(coverage), ...results),
   ];
 }

@@ -38,6 +38,9 @@ function getTimeoutMs(path) {
   return /\/statement(\?|$)/.test(path) ? 45_000 : 15_000;
 }
 
+/** @type {Record<string, string>} What the page calls the parameters with which the node starts its messages. */
+const parameterLabels = { from: "From", from_time: "From", to: "To", to_time: "To", at: "The time", ledger: "The ledger", asset: "Asset", memo: "Memo" };
+
 /** A reply with a status other than 200. */
 class ReplyError extends Error {
   /**
@@ -45,7 +48,7 @@ class ReplyError extends Error {
    * @param {string} message
    */
   constructor(statusCode, message) {
-    super(message);
+    super(message.replace(/^\w+(?= is ")/, (name) => parameterLabels[name] ?? name));
     this.statusCode = statusCode;
   }
 }
@@ -102,7 +105,7 @@ function confirmUnload(event) {
  * Saves a reply under the server's file name once all of it has arrived. A plain link could not send the token.
  * The progress, and a failure until it is dismissed, stay in view whatever else the page shows.
  * @param {string} description
- * @param {() => Promise<{path: string, notes: Content[]}>} prepareRequest its notes are shown after a success
+ * @param {() => Promise<{path: string, notes: Content[], nameSuffix?: string}>} prepareRequest its notes are shown after a success
  * @param {string} [defaultName] for a reply without a file name
  */
 async function downloadFile(description, prepareRequest, defaultName = "") {
@@ -114,11 +117,12 @@ async function downloadFile(description, prepareRequest, defaultName = "") {
     notice.replaceWith(createElement("div", `card ${className}`, createElement("p", "", `${description} ${outcome}.`), ...details, dismissal));
   };
   try {
-    const { path, notes } = await prepareRequest();
+    const { path, notes, nameSuffix = "" } = await prepareRequest();
     const [content, disposition] = await sendRequest(path,
       async (response) => /** @type {const} */ ([await response.blob(), response.headers.get("Content-Disposition") ?? ""]));
     const href = URL.createObjectURL(content);
-    Object.assign(document.createElement("a"), { href, download: /filename="([^"]+)"/.exec(disposition)?.[1] ?? defaultName }).click();
+    const name = /filename="([^"]+)"/.exec(disposition)?.[1] ?? defaultName;
+    Object.assign(document.createElement("a"), { href, download: name.replace(/(?=\.\w+$)/, nameSuffix) }).click();
     URL.revokeObjectURL(href);
     if (notes.length > 0) showOutcome("warning", "was downloaded", notes);
     else notice.remove();

@@ -67,8 +67,8 @@ function updateChildren(element, template) {
 /**
  * @param {string} id
  * @param {Record<string, string | undefined>} values by the name of their field
- * @param {[name: string, label: string, placeholder: string, keepsWhiteSpace?: boolean][]} fields
- * @param {Record<string, (values: Record<string, string>) => unknown>} actions by the label of their button. Enter selects the first.
+ * @param {[name: string, label: string, placeholder: string][]} fields
+ * @param {Record<string, () => unknown>} actions by the label of their button. Enter selects the first.
  */
 function createForm(id, values, fields, actions) {
   const inputs = fields.map(([name, , placeholder]) => Object.assign(document.createElement("input"), { name, placeholder, defaultValue: values[name] ?? "", spellcheck: false }));
@@ -76,11 +76,13 @@ function createForm(id, values, fields, actions) {
   for (const control of [...inputs, ...buttons]) control.dataset.focus = control.name || control.value;
   const form = createElement("form", "", ...inputs.map((input, index) => createElement("label", "", fields[index][1], input)), ...buttons);
   form.id = id;
+  for (const input of inputs) {
+    const shownValue = input.value;
+    input.addEventListener("input", () => input.classList.toggle("edited", input.value !== shownValue)); // The style dims the result, which is for shownValue.
+  }
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    for (const input of inputs) input.defaultValue = input.value;
-    const entered = Object.fromEntries(inputs.map(({ name, value }, index) => [name, fields[index][3] ? value : value.trim()]));
-    actions[(buttons.find((button) => button === event.submitter) ?? buttons[0]).value](entered);
+    actions[(buttons.find((button) => button === event.submitter) ?? buttons[0]).value]();
   });
   return form;
 }

@@ -88,13 +88,21 @@ function isLedgerNumber(text) {
 }
 
 /**
+ * Reports whether text looks like a date or a time. The node parses it.
+ * @param {string} text
+ */
+function isTime(text) {
+  return /\d[-/.]\d\d?[-/.]\d|^\d{8}T\d|\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\b.*\b\d{4}\b/i.test(text);
+}
+
+/**
  * Tells by its form what the text of the search field names.
  * @param {string} text
  * @returns {{kind: "ledger" | "transaction" | "account", key: string}}
  */
 function parseLookupKey(text) {
   if (isSecretKey(text)) throw new Error("This is a secret key. It was not sent anywhere; look up the account ID, which starts with G.");
-  if (isLedgerNumber(text) || /^(latest$|\d{4}-\d\d?-\d)/i.test(text)) return { kind: "ledger", key: text };
+  if (isLedgerNumber(text) || /^latest$/i.test(text) || isTime(text)) return { kind: "ledger", key: text };
   const key = text.replace(/^0x|\s/g, ""); // a key may have been copied across a line break
   if (/^[GM][A-Z0-9]{15}/i.test(key)) return { kind: "account", key: key.toUpperCase() };
   if ((key.match(/[0-9a-f]/gi) ?? []).length >= Math.max(16, 0.9 * key.length)) {
@@ -125,7 +133,11 @@ async function parseAsset(text, listAssets) {
   const [poolID] = /\b([0-9a-f]{64}|L[A-Z2-7]{55})\b/.exec(text) ?? [];
   const [, code, issuer] = /^(\w{1,12})(?:\s+from\s+|\s*[-:]\s*|\s+)(G\w{55})\b/.exec(text) ?? [];
   if (poolID || issuer) return poolID ?? `${code}:${issuer}`;
-  const matches = /^(?!xlm$|native$)\w{1,12}$/i.test(text) ? (await listAssets()).filter((asset) => asset.startsWith(`${text}:`)) : [];
+  if (!/^(?!xlm$|native$)[a-z0-9]{1,12}$/i.test(text)) return text;
+  const similar = (await listAssets()).filter((asset) => asset.toUpperCase().startsWith(`${text.toUpperCase()}:`));
+  const matches = similar.filter((asset) => asset.startsWith(`${text}:`));
   if (matches.length > 1) throw new Error(`In this range the account has held ${text} from ${matches.length} issuers; give one of ${matches.join(", ")}.`);
-  return matches[0] ?? text;
+  if (matches.length === 1) return matches[0];
+  if (similar.length > 0) throw new Error(`Asset codes are case-sensitive. In this range the account has not held ${text}, but it has held ${similar.join(", ")}.`);
+  throw new Error(`In this range the account has not held ${text}. For another asset, give CODE:ISSUER.`);
 }

@@ -15,33 +15,12 @@ function openLookup(lookup) {
 }
 
 /**
- * Returns the ledger that text selects. On a synced node, a later time such as the end of today selects the watermark, with a note.
- * @param {string} [text] a ledger number, a date, a time, "latest" or nothing
- * @returns {Promise<{ledger: number, time?: string, notes: HTMLElement[]}>} time is text, if the node has resolved it as a time
- */
-async function resolveLedger(text = "") {
-  if (isLedgerNumber(text)) return { ledger: Number(text.replaceAll(",", "")), notes: [] };
-  let notSynced;
-  if (!/^(latest)?$/i.test(text)) {
-    try {
-      return { ledger: (await fetchJSON(`v1/ledgers?${formatQuery({ at: text })}`)).sequence, time: text, notes: [] };
-    } catch (error) {
-      if (!(error instanceof ReplyError && error.statusCode === 409)) throw new Error(formatError(error).replace(/^at is /, "The time is "));
-      notSynced = error;
-    }
-  }
-  const { watermark, state } = await fetchJSON("v1/status");
-  if (watermark === 0 || (notSynced && state !== "synced")) throw notSynced ?? new Error("No ledger is synced yet.");
-  const note = `The node's history does not reach ${text}, so this is as of its latest ledger, ${formatCount(watermark)}.`;
-  return { ledger: watermark, notes: notSynced ? [createElement("p", "colored warning", note)] : [] };
-}
-
-/**
  * @param {string} key see resolveLedger
  * @param {Lookup} lookup
+ * @param {Coverage} coverage
  */
-async function describeLedger(key, lookup) {
-  const { ledger: sequence, notes } = await resolveLedger(key);
+async function describeLedger(key, lookup, coverage) {
+  const { ledger: sequence, notes } = await resolveLedger(coverage, key);
   const [ledger, transactions] = await Promise.all([
     fetchJSON(`v1/ledgers/${sequence}`), describeTransactionPage(`v1/ledgers/${sequence}/transactions`, {}, { ...lookup, q: String(sequence) }),
   ]);
@@ -58,12 +37,13 @@ async function describeLedger(key, lookup) {
 
 /**
  * @param {Lookup} lookup
+ * @param {Coverage} coverage
  * @returns {Promise<[string, Content[]]>} the heading and the content
  */
-async function describeLookup(lookup) {
+async function describeLookup(lookup, coverage) {
   const { kind, key } = parseLookupKey(lookup.q ?? "");
-  if (kind === "ledger") return ["Ledger", await describeLedger(key, lookup)];
-  if (kind === "account") return ["Account", await describeAccount(key, lookup)];
+  if (kind === "ledger") return ["Ledger", await describeLedger(key, lookup, coverage)];
+  if (kind === "account") return ["Account", await describeAccount(key, lookup, coverage)];
   const transaction = await requestOptionalMovements({ account: lookup.account }, (parameters) => fetchJSON(`v1/transactions/${key}?${formatQuery(parameters)}`));
   return ["Transaction", describeTransaction(transaction, lookup.account)];
 }
@@ -82,9 +62,37 @@ function renderLookup(heading, content, focusName) {
   const control = hadFocus ? card.querySelector(`[data-focus="${previous?.getAttribute("data-focus") ?? focusName}"]`) : null;
   if (hadFocus) (control instanceof HTMLElement ? control : title).focus({ preventScroll: true });
   // The user may have gone on typing.
-  if (previous instanceof HTMLInputElement && control instanceof HTMLInputElement && previous.value !== previous.defaultValue) control.value = previous.value;
+  if (previous instanceof HTMLInputElement && control instanceof HTMLInputElement && previous.value !== previous.defaultValue) {
+    control.value = previous.value;
+    control.dispatchEvent(new Event("input"));
+  }
   const target = control?.closest(".results, #statement-form") ?? card;
   target.scrollIntoView({ block: target !== card || card.getBoundingClientRect().top < 0 ? "start" : "nearest" });
+}
+
+/** @param {string | null} href */
+function listLookupLinks(href) {
+  return [...getElement("lookup").querySelectorAll("a")].filter((link) => link.getAttribute("href") === href);
+}
+
+/**
+ * Records a followed link in the browser's history entry, for restorePosition.
+ * @param {MouseEvent} event
+ */
+function savePosition({ target }) {
+  const link = target instanceof Element ? target.closest("a") : null;
+  const href = link?.getAttribute("href");
+  if (link && href) history.replaceState({ href, linkIndex: listLookupLinks(href).indexOf(link), top: link.getBoundingClientRect().top }, "");
+}
+
+/** After Back, focuses the link that was followed, at its former height in the window. */
+function restorePosition() {
+  if (!history.state) return;
+  const { href, linkIndex, top } = history.state;
+  history.replaceState(null, "");
+  const link = listLookupLinks(href)[linkIndex];
+  link?.focus({ preventScroll: true });
+  if (link) scrollBy(0, link.getBoundingClientRect().top - top);
 }
 
 /** @param {Lookup} lookup by default that of the URL's fragment, which may have none */
@@ -100,8 +108,11 @@ async function showLookup(lookup = Object.fromEntries(new URLSearchParams(locati
   shownKey = lookup.q;
   if (card.hidden) return;
   card.ariaBusy = "true";
-  const [heading, content] = await describeLookup(lookup).catch((error) => /** @type {[string, Content[]]} */ (["Lookup", [createFailure(error)]]));
+  const coverage = await fetchCoverage();
+  if (signal.aborted) return;
+  const [heading, content] = await describeLookup(lookup, coverage).catch((error) => /** @type {[string, Content[]]} */ (["Lookup", [createFailure(error)]]));
   if (signal.aborted) return;
   card.ariaBusy = "false";
-  renderLookup(heading, content, focusName);
+  renderLookup(heading, [createCoverageNotice(coverage), ...content], focusName);
+  restorePosition();
 }

@@ -61,6 +61,13 @@ handleSubmit("token", (token) => {
   return Promise.all([refreshPage(), showLookup()]);
 });
 getElement("audit-button").addEventListener("click", () => downloadFile("The audit report", async () => ({ path: "v1/audit", notes: [] }), "ledgersync-audit.json"));
+getElement("lookup").addEventListener("click", savePosition);
+// A double click presses a button once.
+addEventListener("click", (event) => {
+  if (event.detail < 2 || !(event.target instanceof HTMLButtonElement)) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
 for (const eventType of ["pointermove", "pointerdown"]) {
   getElement("map").addEventListener(eventType, ({ target }) => {
     if (target instanceof SVGElement && target.dataset.description) setContent("map-readout", target.dataset.description);

@@ -14,12 +14,12 @@ function listCursors(lookup) {
  * @param {string} listName the field of the reply that has the items
  * @param {Lookup} filters
  * @param {Lookup} lookup
- * @returns {Promise<{items: any[], nextCursor: string | null, warning?: string}>}
+ * @returns {Promise<{items: any[], nextCursor: string | null, warning?: string, other_payments?: any[], notes?: string[]}>}
  */
 async function fetchPage(path, listName, filters, lookup) {
   for (let cursor = listCursors(lookup).at(-1); ;) {
     const page = await fetchJSON(appendQuery(path, { ...filters, limit: String(lookupPageSize), cursor }), lookupController.signal);
-    if (page[listName].length > 0 || !page.next_cursor) return { items: page[listName], nextCursor: page.next_cursor, warning: page.warning };
+    if (page[listName].length > 0 || page.other_payments?.length > 0 || !page.next_cursor) return { ...page, items: page[listName], nextCursor: page.next_cursor };
     cursor = page.next_cursor;
   }
 }

@@ -14,6 +14,16 @@ function renderLegend(id, counts) {
   setContent(id, ...Object.entries(counts).map(([name, count]) => createElement("span", name, `${name} ${formatCount(count)}`)));
 }
 
+/**
+ * Returns a local time of day, with its date unless that is today.
+ * @param {number} secondsLeft
+ */
+function formatEndTime(secondsLeft) {
+  const end = new Date(Date.now() + 1000 * secondsLeft);
+  const date = end.toDateString() === new Date().toDateString() ? "" : ` on ${end.toLocaleDateString("en-GB", { dateStyle: "medium" })}`;
+  return formatClockTime(end.getTime()).slice(0, 5) + date;
+}
+
 /** @param {NodeStatus} node */
 function renderFigures(node) {
   const { progress } = node;
@@ -34,7 +44,8 @@ function renderFigures(node) {
     ["Ledgers a second", hasRate ? compactFormat.format(Math.round(10 * progress.ledgers_per_second) / 10) : "unknown",
       `${inflow}${progress.limit ? `; limited by ${limitNames[progress.limit] ?? progress.limit}` : ""}`],
     ["Time left", hasEstimate ? formatDuration(progress.seconds_left) : isSynced ? "none" : "unknown",
-      hasEstimate ? `until about ${formatClockTime(Date.now() + 1000 * progress.seconds_left).slice(0, 5)}` : node.halt ? "the sync cannot finish" : node.state],
+      hasEstimate ? `until about ${formatEndTime(progress.seconds_left)}` : node.halt ? "the sync cannot finish"
+        : node.state === "syncing" ? "an estimate needs more measured progress" : node.state],
     [node.following ? "Behind the tip" : "Behind the target", node.lag_ledgers === null ? "unknown" : formatCount(node.lag_ledgers),
       node.lag_ledgers === null ? evidence : node.following && isSynced ? `ledgers; tip age ${formatDuration(node.tip_age_seconds)}` : "ledgers"],
     ["Leases lost", formatCount(progress.leases_lost),

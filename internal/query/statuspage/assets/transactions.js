@@ -20,6 +20,7 @@ const maxSummaryLines = 4;
  */
 function createValue(value, ledger) {
   if (Array.isArray(value)) return createElement("ol", "", ...value.map((element) => createElement("li", "", createValue(element, ledger))));
+  if (value !== null && typeof value === "object" && "decoded" in value) return createValue(value.decoded ?? "none", ledger); // a contract's parameter
   if (value !== null && typeof value === "object") return createFieldList(listFields(value, ledger));
   return accountPattern.test(String(value)) ? createLookupLink(String(value)) : String(value);
 }
@@ -37,10 +38,34 @@ function listFields(object, ledger) {
     const prefix = /^(.*asset)(_type)?$/.exec(name)?.[1];
     if (prefix) return [[formatLabel(prefix), createAsset(getAsset(values, prefix), ledger)]];
     if (name === "liquidity_pool_id") return [["Pool", createPoolName(String(value), ledger)]];
-    if (name === "value" && "decoded" in values) return [["XDR in base64", createCode(String(value))]]; // of a contract's parameter
+    if (`${name}_s` in values) return []; // the numbers of flags, whose names are in that field
+    if (name.endsWith("flags_s") && Array.isArray(value)) return [[formatLabel(name.slice(0, -2)), value.join(", ").replaceAll("_", " ")]];
     if (name === "value" && "name" in values) return [["Value", createBytes(decodeBase64(String(value)))]]; // of a data entry
     return [[formatLabel(name), createValue(value, ledger)]];
   });
+}
+
+/**
+ * Returns the title of an operation, and its fields without the placeholders and repetitions of Horizon's format.
+ * @param {Operation} operation
+ * @param {boolean} isApplied
+ */
+function simplifyOperation({ type, result_code: _code, trades: _trades, function: hostFunction, ...rest }, isApplied) {
+  /** @type {Record<string, unknown>} */
+  const fields = rest;
+  let title = formatLabel(type);
+  // The other side of a path payment is known only if it succeeds.
+  if (!isApplied && type === "path_payment_strict_send") delete fields.amount;
+  if (!isApplied && type === "path_payment_strict_receive") delete fields.source_amount;
+  if (fields.offer_id === "0") delete fields.offer_id; // a new offer
+  if (/^manage_\w+_offer$/.test(type) && fields.offer_id && Number(fields.amount) === 0) {
+    title = `Cancel offer ${fields.offer_id}`;
+    delete fields.amount;
+    delete fields.price;
+  }
+  if (hostFunction) title = formatLabel(String(hostFunction).replaceAll("HostFunctionType", "").replace(/\B(?=[A-Z])/g, "_").toLowerCase());
+  if ("function_name" in fields && Array.isArray(fields.parameters)) fields.parameters = fields.parameters.slice(2); // after the contract and the function
+  return { title, fields };
 }
 
 /** @param {Transaction} transaction */
@@ -69,10 +94,11 @@ function createOperationResult(code, isApplied) {
 function summarizeOperation(operation, isApplied, ledger) {
   // A strict send names what it sends. What it delivers is known only if it succeeds.
   const isSent = operation.type === "path_payment_strict_send" && !isApplied;
-  const amount = isSent ? operation.source_amount : operation.amount ?? operation.starting_balance;
+  const { title, fields } = simplifyOperation(operation, isApplied);
+  const amount = isSent ? fields.source_amount : fields.amount ?? fields.starting_balance;
   const prefix = isSent ? "source_asset" : operation.type === "manage_buy_offer" ? "buying_asset" : "selling_asset_type" in operation ? "selling_asset" : "asset";
   const recipient = operation.to ?? operation.into ?? operation.account;
-  return createElement("div", isApplied ? "" : "muted", isApplied ? "" : "Not applied: ", formatLabel(operation.type),
+  return createElement("div", isApplied ? "" : "muted", isApplied ? "" : "Not applied: ", title, fields.function_name ? `: ${fields.function_name}` : "",
     ...(amount ? [` ${amount} `, createAsset(getAsset(operation, prefix), ledger)] : []), ...(recipient ? [" to ", createParty(String(recipient))] : []));
 }
 
@@ -184,10 +210,12 @@ function describeTransaction(transaction, account) {
       ["Memo", createMemo(transaction) || "none"],
     ]),
     ...(account && movements.length > 0 ? [createElement("h3", "", "Movements of ", createParty(account)), ...movements.map((movement) => summarizeMovement(movement, ledger))] : []),
-    ...transaction.operations.flatMap(({ type, result_code: code, trades = [], ...fields }, index) => {
+    ...transaction.operations.flatMap((operation, index) => {
+      const { result_code: code, trades = [] } = operation;
+      const { title, fields } = simplifyOperation(operation, transaction.successful);
       const rows = listFields(fields, ledger);
-      if (trades.length > 0) rows.push(["Trades", createElement("ol", "", ...trades.map((trade) => describeTrade(trade, fields.source_account, ledger, account)))]);
-      return [createElement("h3", "", `Operation ${index + 1}: ${formatLabel(type)}`), createFieldList([["Result", createOperationResult(code, transaction.successful)], ...rows])];
+      if (trades.length > 0) rows.push(["Trades", createElement("ol", "", ...trades.map((trade) => describeTrade(trade, operation.source_account, ledger, account)))]);
+      return [createElement("h3", "", `Operation ${index + 1}: ${title}`), createFieldList([["Result", createOperationResult(code, transaction.successful)], ...rows])];
     }),
     createXDRDetails(transaction),
   ];
