@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/report"
+	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/wire/nodeclient"
@@ -28,11 +30,14 @@ type reportFlags struct {
 	outputPath string
 	// parameterFlags names the flags that the node takes as query parameters, and checks.
 	parameterFlags []string
+	// endFlags names the flags that select the last ledger. Without them, the answer is as of the watermark.
+	endFlags []string
 }
 
 func (f *reportFlags) register(command *cobra.Command) {
 	f.node.register(command)
 	command.Flags().StringVar(&f.outputPath, "output", "", "CSV `file`, which appears only once it is complete (default: standard output)")
+	f.addParameter(command, "min-ledger", "wait up to 30 s for the watermark to reach this `ledger`, and otherwise fail")
 }
 
 func (f *reportFlags) addParameter(command *cobra.Command, name, usage string) {
@@ -43,7 +48,12 @@ func (f *reportFlags) addParameter(command *cobra.Command, name, usage string) {
 
 func (f *reportFlags) addStateParameters(command *cobra.Command) {
 	f.addParameter(command, "ledger", "`ledger` after which the balances held (default: the watermark)")
-	f.addParameter(command, "at", "RFC 3339 `time`, or the end of a date in UTC, in place of --ledger")
+	f.addParameter(command, "at", "`time` with a zone, or the end of a date in UTC, in place of --ledger")
+	f.endFlags = []string{"ledger", "at"}
+}
+
+func (f *reportFlags) selectsWatermark(command *cobra.Command) bool {
+	return len(f.endFlags) > 0 && !slices.ContainsFunc(f.endFlags, command.Flags().Changed)
 }
 
 // run calls write with the node's client, the parameters that were set, and the output.
@@ -59,11 +69,31 @@ func (f *reportFlags) run(command *cobra.Command, write func(*nodeclient.Client,
 			parameters.Set(strings.ReplaceAll(name, "-", "_"), flag.Value.String())
 		}
 	}
-	err = writeOutput(command, f.outputPath, func(output io.Writer) error { return write(client, parameters, output) })
+	var warning string
+	err = writeOutput(command, f.outputPath, func(output io.Writer) error {
+		if f.selectsWatermark(command) {
+			coverage, err := report.DescribeCoverage(command.Context(), client, parameters)
+			if err != nil {
+				return err
+			}
+			printNotes(command, coverage.Notes)
+			warning = coverage.Warning
+		}
+		return write(client, parameters, output)
+	})
+	if warning != "" { // It comes last so that it stays in view, and it applies to a "not found" too.
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", statustext.Sanitize(warning))
+	}
 	if failure, isReply := errors.AsType[*nodeclient.StatusError](err); isReply && failure.StatusCode == http.StatusBadRequest {
 		return newUsageError("%w", failure)
 	}
 	return err
+}
+
+func printNotes(command *cobra.Command, notes []string) {
+	for _, note := range notes {
+		fmt.Fprintln(command.ErrOrStderr(), "note:", statustext.Sanitize(note))
+	}
 }
 
 func newStatementCommand() *cobra.Command {
@@ -73,7 +103,8 @@ func newStatementCommand() *cobra.Command {
 		Short: "Write an account's opening balances, movements and closing balances as CSV",
 		Long: `Statement writes one row for each change of the account's balances. The rows always
 add up to the node's past balances, or the command fails. Ranges are inclusive.
-With --memo, or a muxed M... address, it writes only the matching movements.`,
+With --memo, or a muxed M... address, it writes only the matching movements, and
+lists matching failed payments and claimable balances on standard error.`,
 		Example: `  ledgersync statement GABC... --node http://127.0.0.1:8000 --from-time 2024-01-01 --to-time 2024-12-31 --output 2024.csv
   ledgersync statement GABC... --node http://127.0.0.1:8000 --memo 1234567`,
 		Args: cobra.ExactArgs(1),
@@ -83,21 +114,26 @@ With --memo, or a muxed M... address, it writes only the matching movements.`,
 				return newUsageError("ACCOUNT: %w, or a muxed M... address", report.CheckAccount(account))
 			}
 			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				hasRows, err := report.WriteStatement(command.Context(), client, account, parameters, output)
-				if err == nil && !hasRows {
-					fmt.Fprintln(command.ErrOrStderr(), "No movement matches.")
+				summary, err := report.WriteStatement(command.Context(), client, account, parameters, output)
+				if err != nil {
+					return err
 				}
-				return err
+				if !summary.HasRows {
+					fmt.Fprintf(command.ErrOrStderr(), "No movement matches. The search ended at ledger %d.\n", summary.LastLedger)
+				}
+				printNotes(command, summary.Notes)
+				return nil
 			})
 		},
 	}
 	flags.register(command)
 	flags.addParameter(command, "from", "first `ledger` (default: genesis)")
 	flags.addParameter(command, "to", "last `ledger` (default: the watermark)")
-	flags.addParameter(command, "from-time", "RFC 3339 `time`, or the start of a date in UTC, in place of --from")
-	flags.addParameter(command, "to-time", "RFC 3339 `time`, or the end of a date in UTC, in place of --to")
+	flags.addParameter(command, "from-time", "`time` with a zone, or the start of a date in UTC, in place of --from")
+	flags.addParameter(command, "to-time", "`time` with a zone, or the end of a date in UTC, in place of --to")
 	flags.addParameter(command, "asset", "only this `asset`: XLM, CODE:ISSUER or a liquidity pool ID")
-	flags.addParameter(command, "memo", "only transactions with this `memo`: a text, an ID, or a hash in hex or base64")
+	flags.addParameter(command, "memo", "only movements with this `memo` or muxed ID: a text, an ID, or a hash in hex or base64")
+	flags.endFlags = []string{"to", "to-time"}
 	return command
 }
 
@@ -181,7 +217,9 @@ func newHoldersCommand() *cobra.Command {
 				return newUsageError("%w", err)
 			}
 			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				return report.WriteHolders(command.Context(), client, arguments[0], parameters, output)
+				notes, err := report.WriteHolders(command.Context(), client, arguments[0], parameters, output)
+				printNotes(command, notes)
+				return err
 			})
 		},
 	}
@@ -202,12 +240,12 @@ func newLedgerCommand() *cobra.Command {
 			if len(times) == 0 {
 				return newUsageError("--at is required; set it to an RFC 3339 time or a date")
 			}
-			return flags.run(command, func(client *nodeclient.Client, _ url.Values, output io.Writer) error {
-				return report.WriteLedgers(command.Context(), client, times, output)
+			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
+				return report.WriteLedgers(command.Context(), client, times, parameters, output)
 			})
 		},
 	}
 	flags.register(command)
-	command.Flags().StringArrayVar(&times, "at", nil, "RFC 3339 `time`, or the end of a date in UTC (repeatable)")
+	command.Flags().StringArrayVar(&times, "at", nil, "`time` with a zone, or the end of a date in UTC (repeatable)")
 	return command
 }

@@ -3,10 +3,15 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"github.com/stellar/go-stellar-sdk/keypair"
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/chain"
@@ -19,6 +24,37 @@ type decodedTransaction struct {
 	SourceAccount string `json:"source_account"`
 	ResultCode    string `json:"result_code"`
 	Operations    []struct{ Type string }
+}
+
+func TestReportsWarnOfAHaltedNodeAndAwaitMinLedger(t *testing.T) {
+	t.Parallel()
+	account := keypair.Root("account").Address()
+	var requestCount atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.FormValue("min_ledger") != "63" {
+			t.Errorf("expected min_ledger=63, actual %s", request.URL)
+		}
+		if requestCount.Add(1)%3 == 1 {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		// The reply has the fields of every route.
+		fmt.Fprintf(writer, `{"ledger":63,"to":63,"closed_at":"2015-10-01T00:20:00Z","following":true,
+			"warning":"The node is halted.","movements":[],
+			"other_payments":[{"type":"failed_payment","amount":"4.0000000","asset":"XLM"}],"holders":[],"accounts":[{"id":%q}]}`, account)
+	}))
+	defer node.Close()
+	run := func(arguments ...string) *commandProcess {
+		return startCommand(t, append(arguments, "--node", node.URL, "--min-ledger", "63")...)
+	}
+	const warning = "warning: The node is halted. Its history ends at ledger 63, closed at 2015-10-01T00:20:00Z"
+	run("statement", account, "--memo", "1").requireExit(t, exitSuccess, warning, "Also found: failed payment of 4.0000000 in XLM")
+	run("balances", account).requireExit(t, exitSuccess, warning)
+	run("holders", "USD:"+account).requireExit(t, exitSuccess, warning)
+	run("ledger", "--at", "2015-10-01").requireExit(t, exitSuccess)
+	if output := run("balances", account, "--ledger", "63").requireExit(t, exitSuccess); strings.Contains(output, "warning") {
+		t.Errorf("expected no warning for a given ledger, actual %s", output)
+	}
 }
 
 func TestAuditorCommands(t *testing.T) {
@@ -53,12 +89,19 @@ func TestAuditorCommands(t *testing.T) {
 		}
 		run("statement", account, "--from-time", "yesterday").requireExit(t, exitUsage, "from_time")
 		run("statement", account, "--memo", "no such memo").requireExit(t, exitSuccess, "No movement matches.")
+		_, created, _ := strings.Cut(run("statement", account, "--asset", "XLM").requireExit(t, exitSuccess), ",create_account,")
+		run("statement", strings.Split(created, ",")[3], "--to", "1").requireExit(t, exitSuccess, "created after ledger 1")
+		run("statement", keypair.Root("absent").Address()).requireExit(t, exitFailure, "does not exist")
+		run("holders", "USD:"+keypair.Root("absent").Address()).requireExit(t, exitFailure, "does not exist")
+		run("balances", account, "--min-ledger", "1215").requireExit(t, exitSuccess, "Its history ends at ledger 1215, closed at")
 		balances := run("balances", "--accounts", writeTestFile(t, "accounts.csv", "\ufeffaccount,name\r\n"+account+",A\r\n")).requireExit(t, exitSuccess, "1215,"+account+",XLM,")
 		lines := strings.Split(strings.TrimSpace(balances), "\r\n")
-		run("holders", strings.Split(lines[len(lines)-1], ",")[2], "--ledger", "1215").requireExit(t, exitSuccess, lines[len(lines)-1])
+		run("holders", strings.Split(lines[len(lines)-1], ",")[2], "--ledger", "1215").
+			requireExit(t, exitSuccess, lines[len(lines)-1], "Only trust lines")
 		run("ledger", "--at", "1970-01-01").requireExit(t, exitFailure, "no ledger closed by 1970-01-01")
 		closedAt := strings.Split(strings.Split(expected, "\r\n")[1], ",")[2] // of the opening balance
 		run("ledger", "--at", closedAt).requireExit(t, exitSuccess, closedAt+",59,")
+		run("ledger", "--at", " "+strings.NewReplacer("T", " ", "Z", "+00").Replace(closedAt)).requireExit(t, exitSuccess, `+00",59,`)
 
 		code, issuer, _ := strings.Cut(strings.Split(lines[len(lines)-1], ",")[2], ":")
 		run("holders", strings.ToLower(code)+":"+issuer).requireExit(t, exitFailure, code+":"+issuer+" differs only in case")

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/stellar/go-stellar-sdk/strkey"
 
@@ -21,35 +22,69 @@ import (
 // maxBatchSize is the node's limit for the accounts of a request, and for the rows of a page.
 const maxBatchSize = 10_000
 
+// StatementSummary is what the CSV of a statement cannot hold.
+type StatementSummary struct {
+	// HasRows reports whether there is a row below the header, which a filter may not leave.
+	HasRows bool
+	// LastLedger is the end of the statement's range.
+	LastLedger chain.Sequence
+	// Notes says what the statement omits, including each other payment that a search has found.
+	Notes []string
+}
+
 // WriteStatement writes the statement of account. parameters are those of the HTTP request.
-// It reports whether there is a row below the header, which a filter may not leave.
 // It reads JSON pages, since they mark their own end and arrive in bounded time, unlike the node's CSV.
-func WriteStatement(ctx context.Context, client *nodeclient.Client, account string, parameters url.Values, output io.Writer) (hasRows bool, err error) {
+func WriteStatement(ctx context.Context, client *nodeclient.Client, account string, parameters url.Values,
+	output io.Writer) (summary StatementSummary, err error) {
 	address, err := movement.ParseAccountAddress(account)
 	if err != nil {
-		return false, err
+		return summary, err
 	}
 	formatter, text := statement.NewFormatter(address), statement.AppendCSVHeader(nil)
 	for cursor := new(string); cursor != nil; {
 		var page struct {
-			Movements  []statement.Record `json:"movements"`
-			NextCursor *string            `json:"next_cursor"`
+			To            chain.Sequence     `json:"to"`
+			Movements     []statement.Record `json:"movements"`
+			OtherPayments []statement.Record `json:"other_payments"`
+			Notes         []string           `json:"notes"`
+			NextCursor    *string            `json:"next_cursor"`
 		}
 		path := fmt.Sprintf("/v1/accounts/%s/statement?limit=%d&cursor=%s&%s", account, maxBatchSize, url.QueryEscape(*cursor), parameters.Encode())
 		if err := client.GetJSON(ctx, path, &page); err != nil {
-			return false, err
+			return summary, err
 		} else if page.Movements == nil {
-			return false, errors.New("the reply has no field movements, expected a page of a statement")
+			return summary, errors.New("the reply has no field movements, expected a page of a statement")
 		}
 		for index := range page.Movements {
 			text = formatter.AppendRecordCSV(text, &page.Movements[index])
 		}
 		if _, err := output.Write(text); err != nil {
-			return false, err
+			return summary, err
 		}
-		text, cursor, hasRows = text[:0], page.NextCursor, hasRows || len(page.Movements) > 0
+		for index := range page.OtherPayments {
+			summary.Notes = append(summary.Notes, describeOtherPayment(&page.OtherPayments[index]))
+		}
+		if page.NextCursor == nil && len(page.Notes) > 0 {
+			summary.Notes = append(summary.Notes, strings.Join(page.Notes, " "))
+		}
+		summary.HasRows = summary.HasRows || len(page.Movements) > 0
+		summary.LastLedger = page.To
+		text, cursor = text[:0], page.NextCursor
 	}
-	return hasRows, nil
+	return summary, nil
+}
+
+func describeOtherPayment(payment *statement.Record) string {
+	text := "Also found: " + strings.ReplaceAll(payment.Type, "_", " ")
+	appendField := func(prefix string, value *string) {
+		if value != nil {
+			text += prefix + *value
+		}
+	}
+	appendField(" of ", payment.Amount)
+	appendField(" in ", payment.Asset)
+	appendField(", transaction ", payment.TransactionHash)
+	return fmt.Sprintf("%s, ledger %d, closed at %s.", text, payment.Ledger, payment.ClosedAt)
 }
 
 // balance is an element of the balances or holders of a reply.
@@ -91,6 +126,11 @@ func appendRow(text []byte, fields ...string) []byte {
 	return spreadsheet.AppendRow(text, fields...)
 }
 
+// continueWith returns the parameters of the request after one with previous: the given one, and min_ledger.
+func continueWith(previous url.Values, name, value string) url.Values {
+	return url.Values{name: {value}, "min_ledger": previous["min_ledger"]}
+}
+
 // WriteBalances writes the balances of any number of accounts, all at the ledger that
 // the parameters ledger and at select. It returns how many did not exist then.
 func WriteBalances(ctx context.Context, client *nodeclient.Client, accounts []string, parameters url.Values, output io.Writer) (absentCount int, err error) {
@@ -125,39 +165,42 @@ func WriteBalances(ctx context.Context, client *nodeclient.Client, accounts []st
 		if _, err := output.Write(text); err != nil {
 			return 0, err
 		}
-		text, accounts, parameters = text[:0], accounts[batchSize:], url.Values{"ledger": {fmt.Sprint(reply.Ledger)}}
+		text, accounts, parameters = text[:0], accounts[batchSize:], continueWith(parameters, "ledger", fmt.Sprint(reply.Ledger))
 	}
 	return absentCount, nil
 }
 
 // WriteHolders writes every trust line of asset at the ledger that the parameters ledger and at select.
-func WriteHolders(ctx context.Context, client *nodeclient.Client, asset string, parameters url.Values, output io.Writer) error {
+// It returns the node's notes on what the list omits.
+func WriteHolders(ctx context.Context, client *nodeclient.Client, asset string, parameters url.Values,
+	output io.Writer) (notes []string, err error) {
 	const pageSize = 2000
 	text := spreadsheet.AppendHeader(nil, balanceColumns...)
 	for sizer := (batchSizer{pageSize, pageSize}); ; {
 		var reply struct {
 			Ledger     chain.Sequence `json:"ledger"`
 			Holders    []balance      `json:"holders"`
+			Notes      []string       `json:"notes"`
 			NextCursor *string        `json:"next_cursor"`
 		}
 		err := sizer.sendBatch(client, func(client *nodeclient.Client, size int) error {
 			return client.GetJSON(ctx, fmt.Sprintf("/v1/assets/%s/holders?limit=%d&%s", url.PathEscape(asset), size, parameters.Encode()), &reply)
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, holder := range reply.Holders {
 			text = holder.appendCSV(text, reply.Ledger, holder.AccountID)
 		}
 		if _, err := output.Write(text); err != nil || reply.NextCursor == nil {
-			return err
+			return reply.Notes, err
 		}
-		text, parameters = text[:0], url.Values{"cursor": {*reply.NextCursor}}
+		text, parameters = text[:0], continueWith(parameters, "cursor", *reply.NextCursor)
 	}
 }
 
 // WriteLedgers writes, for each of times, the last ledger that closed by then.
-func WriteLedgers(ctx context.Context, client *nodeclient.Client, times []string, output io.Writer) error {
+func WriteLedgers(ctx context.Context, client *nodeclient.Client, times []string, parameters url.Values, output io.Writer) error {
 	text := spreadsheet.AppendHeader(nil, "at", "ledger", "closed_at", "hash")
 	for _, at := range times {
 		var reply struct {
@@ -165,10 +208,10 @@ func WriteLedgers(ctx context.Context, client *nodeclient.Client, times []string
 			ClosedAt string         `json:"closed_at"`
 			Hash     chain.Hash     `json:"hash"`
 		}
-		if err := client.GetJSON(ctx, "/v1/ledgers?at="+url.QueryEscape(at), &reply); err != nil {
+		if err := client.GetJSON(ctx, "/v1/ledgers?"+continueWith(parameters, "at", at).Encode(), &reply); err != nil {
 			return err
 		}
-		text = appendRow(text, at, fmt.Sprint(reply.Sequence), reply.ClosedAt, reply.Hash.String())
+		text = appendRow(text, strings.TrimSpace(at), fmt.Sprint(reply.Sequence), reply.ClosedAt, reply.Hash.String())
 	}
 	_, err := output.Write(text)
 	return err

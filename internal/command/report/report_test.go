@@ -40,7 +40,8 @@ func TestBatchesShrinkUntilTheNodeAnswersInTime(t *testing.T) {
 	if _, err := WriteBalances(t.Context(), client, make([]string, rowCount), url.Values{}, &balances); err != nil || bytes.Count(balances.Bytes(), []byte("\n")) != 1+rowCount {
 		t.Errorf("balances: expected %d rows, actual %q, error %v", rowCount, balances.String(), err)
 	}
-	if err := WriteHolders(t.Context(), client, "asset", url.Values{}, &holders); err != nil || bytes.Count(holders.Bytes(), []byte("\n")) != 1+rowCount {
+	_, err = WriteHolders(t.Context(), client, "asset", url.Values{}, &holders)
+	if err != nil || bytes.Count(holders.Bytes(), []byte("\n")) != 1+rowCount {
 		t.Errorf("holders: expected %d rows, actual %q, error %v", rowCount, holders.String(), err)
 	}
 }
