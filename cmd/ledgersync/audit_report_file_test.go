@@ -43,7 +43,8 @@ func TestAuditReportToDevStdoutKeepsARedirectedFile(t *testing.T) {
 func TestUnusableAuditReportIsRefusedBeforeTheSync(t *testing.T) {
 	t.Parallel()
 	source, directory := generatortest.Generate(t, 63, 1), filepath.Join(t.TempDir(), "node")
-	startSync(t, directory, source, "--exit-when-synced", "--audit-report", t.TempDir()).requireExit(t, exitUsage, "--audit-report", "is a directory")
+	startSync(t, directory, source, "--exit-when-synced", "--audit-report", t.TempDir()).
+		requireExit(t, exitUsage, "--audit-report", "is a directory")
 	if _, err := os.Stat(directory); err == nil {
 		t.Errorf("expected no directory %s", directory)
 	}

@@ -140,7 +140,8 @@ func checkReplaceable(path string) error {
 	return nil
 }
 
-// createPendingFile creates a temporary file beside path, with the mode of an existing file. Each call has its own, since commands may overlap.
+// createPendingFile creates a temporary file beside path, with the mode of an existing file.
+// Each call has its own, since commands may overlap.
 func createPendingFile(path string) (*renameio.PendingFile, error) {
 	directory, err := resolveDirectory(path)
 	if err != nil {

@@ -54,7 +54,10 @@ func TestOutputOfAnotherUserInAStickyDirectoryIsRefused(t *testing.T) {
 	requireNoError(t, err)
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "report.csv")
-	requireNoError(t, errors.Join(os.Chmod(directory, 0o777|os.ModeSticky), os.WriteFile(path, []byte("previous"), 0o644), os.Chmod(path, 0o666)))
+	requireNoError(
+		t,
+		errors.Join(os.Chmod(directory, 0o777|os.ModeSticky), os.WriteFile(path, []byte("previous"), 0o644), os.Chmod(path, 0o666)),
+	)
 	runtime.LockOSThread() // The user ID applies to this thread only.
 	previousID, _ := unix.SetfsuidRetUid(1234)
 	defer func() { _ = unix.Setfsuid(previousID) }()

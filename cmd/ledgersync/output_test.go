@@ -97,7 +97,8 @@ func TestUnusableOutputIsRefusedBeforeTheWork(t *testing.T) {
 	defer file.Close()
 	directory := filepath.Dir(path)
 	for _, output := range []string{
-		fmt.Sprint("/dev/fd/", file.Fd()), "/dev/fd/99999", directory, directory + "/absent/report.csv", directory + "/" + strings.Repeat("a", 300),
+		fmt.Sprint("/dev/fd/", file.Fd()), "/dev/fd/99999", directory,
+		directory + "/absent/report.csv", directory + "/" + strings.Repeat("a", 300),
 	} {
 		requireRefusedOutput(t, output, path)
 	}

@@ -197,10 +197,12 @@ func (r row) checkTitle(index int) error {
 }
 
 func (r row) newTitleError(index int) error {
-	return fmt.Errorf("line %d, column %d: %w; if it is the column's title, give it as --column", r.line, index+1, CheckAccount(r.fields[index]))
+	return fmt.Errorf("line %d, column %d: %w; if it is the column's title, give it as --column", r.line, index+1,
+		CheckAccount(r.fields[index]))
 }
 
-// checkFieldCounts requires the field count of header, or of the first row if there is no header. Any other count may have shifted a column.
+// checkFieldCounts requires the field count of header, or of the first row if there is no header.
+// Any other count may have shifted a column.
 func checkFieldCounts(header row, rows []row) error {
 	name := "the header"
 	if header.fields == nil {
@@ -231,7 +233,8 @@ func selectColumn(header row, rows []row, column string) (int, error) {
 	case column != "":
 		return findNamedColumn(column, header.fields, len(rows[0].fields))
 	case len(indexes) > 1:
-		return 0, fmt.Errorf("line %d: both column %d (%.40q) and column %d (%.40q) have accounts; select one with --column NAME or --column NUMBER",
+		return 0, fmt.Errorf("line %d: both column %d (%.40q) and column %d (%.40q) have accounts; "+
+			"select one with --column NAME or --column NUMBER",
 			header.line, indexes[0]+1, header.fields[indexes[0]], indexes[1]+1, header.fields[indexes[1]])
 	}
 	return indexes[0], nil

@@ -29,7 +29,8 @@ func TestParseAccountsReadsEveryAccount(t *testing.T) {
 		},
 		"Account": {
 			"issuer,account\n$3,$1\n$3,$2", "Title\nissuer;ACCOUNT\n$3;$1\n$3;$2", "#,account,issuer\n#1,$1,$3\n#2,$2,$3",
-			"#,\"Name (last, first)\",Account,Payout\n1,\"Doe, J.\",$1,$3\n2,B,$2,$3", "# of shares;\"Name; city\";Account;Payout\n1;A;$1;$3\n2;B;$2;$3",
+			"#,\"Name (last, first)\",Account,Payout\n1,\"Doe, J.\",$1,$3\n2,B,$2,$3",
+			"# of shares;\"Name; city\";Account;Payout\n1;A;$1;$3\n2;B;$2;$3",
 			"#,\"Name\n(last, first)\",Account\n1,A,$1\n2,B,$2", "\"\",Deposit,Account\n1,$3,$1\n2,$3,$2", "Account;Note\n$1;see,$3,$3,$3\n$2;",
 		},
 		"GAAP": {"GAAP\n$1\n$2"},
@@ -37,7 +38,11 @@ func TestParseAccountsReadsEveryAccount(t *testing.T) {
 		"2":    {"issuer,account\n$3,$1\n$3,$2"},
 	} {
 		for _, content := range contents {
-			if actual, err := parseTemplate(content, column); err != nil || !slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
+			if actual, err := parseTemplate(
+				content,
+				column,
+			); err != nil ||
+				!slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
 				t.Errorf("%q, column %q: actual %q, error %v", content, column, actual, err)
 			}
 		}
@@ -51,10 +56,12 @@ func TestParseAccountsRefusesWhatItWouldDrop(t *testing.T) {
 			firstKey.Address()[:20] + "\n$2": "line 1", firstKey.Address()[1:] + "\n$2": "line 1", strings.ToLower(firstKey.Address()) + "\n$2": "line 1",
 			"$1X,$2": "line 1", "$1,A\n,$2": "line 1", "title\nKonto\n$1": "line 2", "$1,\"A\n$2,B": "line 1", "A,$secret": "secret key",
 			"$1,$2,$3": "--column", "issuer,account\n$3,$1\n$3,$2": `"issuer") and column 2 ("account") have accounts; select one with --column`,
-			"A,$1,$2\nB,$2,$1": "--column", "$1,\n$2,$3": "--column", "$1 $2": "line 1", "$1;A\n$2,$3;B": "line 2", "$1\n# $2": "line 2", "$1\n# note\n$2": "line 2",
+			"A,$1,$2\nB,$2,$1": "--column", "$1,\n$2,$3": "--column", "$1 $2": "line 1",
+			"$1;A\n$2,$3;B": "line 2", "$1\n# $2": "line 2", "$1\n# note\n$2": "line 2",
 			"account,name\n$1,A\n#N/A,B": "line 3", "$1\n#REF!\n$2": "line 2", "#N/A,A\n$1,B": "line 1", "#NAME?\n$1": "line 1", "account;name\n#NV;A\n$1;B": "line 2",
 			"$1\n#Error": "line 2", "$1\n########": "line 2", "#YOK\n$1": "line 1", "#Error,A\n$1,B": "line 1", "account\n#Error\n$1": "line 2",
-			"account,\npending,B\n$1,A": "line 2", "Konto\npending,B\n$1,A": "line 2", "#N/A,\naccount,name\n$1,A": "line 1", "account\npending\n$1": "line 2",
+			"account,\npending,B\n$1,A": "line 2", "Konto\npending,B\n$1,A": "line 2",
+			"#N/A,\naccount,name\n$1,A": "line 1", "account\npending\n$1": "line 2",
 			"name,account\nA,\nB,$1": "line 2", "name,account\nA\nB,$1": "line 2", "A,\nB,$1": "line 1", "#1001,$1\n#1002,": "line 2",
 			"id,account\n#1001,\n#1002,$1": "line 2", "account,name\npending,B\n$1,A": "line 2", "account,name\n$1,A,paid": "line 2",
 		},
@@ -87,7 +94,12 @@ func TestParseAccountsReportsAnUnknownHeader(t *testing.T) {
 		"pending,B\n$1,A": `line 1 is skipped as a header, with the title "pending"`, "public_key,name\n$1,A": "", "$1": "",
 	} {
 		var actual string
-		if _, err := ParseAccounts([]byte(fillTemplate(content)), "", func(message string) { actual = message }); err != nil || actual != expected {
+		if _, err := ParseAccounts(
+			[]byte(fillTemplate(content)),
+			"",
+			func(message string) { actual = message },
+		); err != nil ||
+			actual != expected {
 			t.Errorf("%q: expected the warning %q, actual %q and error %v", content, expected, actual, err)
 		}
 	}
