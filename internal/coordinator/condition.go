@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// invalidGrace replaces PublishGrace when every mirror serves wrong content for the file.
+	// invalidGrace replaces PublishGrace when every source serves wrong content for the file, or is a backup, which publishes nothing.
 	invalidGrace = 15 * time.Second
 	// haltDelay is how long a halt above the watermark leaves the state at syncing.
 	haltDelay = 20 * time.Second
@@ -36,13 +36,14 @@ type conditionInput struct {
 	isUnproven bool
 	// hasOnlyBackups is true if no mirror will ever publish a missing file.
 	hasOnlyBackups bool
+	hasNetwork     bool
 }
 
 // condition is the state of the node, as derived at the last step.
 type condition struct {
 	state protocol.NodeState
 	// dueBlocks holds the blocked points that halt the sync. listedBlocks adds
-	// those that are not due although a mirror serves wrong content for them.
+	// the unconfirmed ones above them, and those that are not due although a mirror serves wrong content for them.
 	dueBlocks, listedBlocks []scheduler.Block
 	// isBlocked is true if a block is due, even a provisional one, which dueBlocks omits. With hasOnlyBackups, every block counts.
 	isBlocked bool
@@ -69,6 +70,7 @@ func (l *leader) updateCondition(now time.Time) {
 		verifiedCheckpoint: workers.verifiedCheckpoint, blocks: workers.scheduler.ListBlocks(),
 		isTipKnown: l.network == nil || l.tip.describeDoubt(now) == "", isScheduling: workers.isScheduling,
 		isRepairing: len(l.prefix.listUnavailableRanges(l.reported.Ledger, 1)) > 0, hasOnlyBackups: l.hasOnlyBackups(),
+		hasNetwork: l.network != nil,
 	}
 	if !engine.ComputesState(l.identity.Engine) {
 		input.maxLag = maxArchiveLag
@@ -111,7 +113,9 @@ func (c *condition) update(now time.Time, input *conditionInput) {
 	c.listedBlocks = slices.DeleteFunc(input.blocks, func(block scheduler.Block) bool {
 		return isDeferred(block) && (block.File == nil || !block.File.HasAnswer(protocol.AnswerInvalid))
 	})
-	c.dueBlocks = slices.DeleteFunc(slices.Clone(c.listedBlocks), isDeferred)
+	c.dueBlocks = slices.DeleteFunc(slices.Clone(c.listedBlocks), func(block scheduler.Block) bool {
+		return block.IsUnconfirmed || isDeferred(block)
+	})
 
 	state := protocol.StateSyncing
 	switch {
@@ -182,7 +186,7 @@ func (input *conditionInput) isDue(now time.Time, block *scheduler.Block) bool {
 	}
 	grace, age := min(invalidGrace, input.settings.PublishGrace), now.Sub(block.Since)
 	for _, answer := range block.File.Answers {
-		if answer.Kind != protocol.AnswerInvalid {
+		if answer.Kind != protocol.AnswerInvalid && (input.hasNetwork || !input.hasOnlyBackups) {
 			grace = input.settings.PublishGrace
 		}
 		if answer.Kind == protocol.AnswerTransient {

@@ -66,3 +66,27 @@ func TestSavedHaltLastsUntilTheWatermarkPassesIt(t *testing.T) {
 		t.Fatalf("lastHalt above its boundary: expected none, actual %+v", c.lastHalt)
 	}
 }
+
+func TestUnconfirmedBlockIsAnErrorButNoHalt(t *testing.T) {
+	now, c := time.Now(), condition{}
+	c.update(now, &conditionInput{
+		settings: &protocol.NodeSettings{PublishGrace: DefaultPublishGrace}, reported: 63, target: 1023, isScheduling: true,
+		blocks: []scheduler.Block{{Cause: protocol.OutcomeNoGoodCopy, Boundary: 63, Since: now, IsUnconfirmed: true}},
+	})
+	if halt := c.getHalt(63); halt != nil || len(c.listProblems()) != 1 {
+		t.Fatalf("expected one error and no halt, actual %+v and %+v", c.listProblems(), halt)
+	}
+}
+
+func TestFileThatOnlyBackupsLackIsDueWithoutThePublishGrace(t *testing.T) {
+	since := time.Now()
+	block := &scheduler.Block{Cause: protocol.OutcomeNoGoodCopy, Boundary: 767, Since: since, File: &protocol.FileFailure{
+		Range: chain.Range{First: 768, Last: 831}, Answers: []protocol.MirrorAnswer{{Kind: protocol.AnswerMissing}},
+	}}
+	for _, hasNetwork := range []bool{false, true} {
+		input := &conditionInput{settings: &protocol.NodeSettings{PublishGrace: DefaultPublishGrace}, hasOnlyBackups: true, hasNetwork: hasNetwork}
+		if actual := input.isDue(since.Add(invalidGrace), block); actual == hasNetwork {
+			t.Errorf("hasNetwork=%t: expected due %t, actual %t", hasNetwork, !hasNetwork, actual)
+		}
+	}
+}

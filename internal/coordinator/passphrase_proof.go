@@ -118,7 +118,7 @@ func (p *passphraseProver) descendChain(ctx context.Context, anchor *chain.Ancho
 		if index := slices.IndexFunc(ledgers, hasTransactions); err != nil || index >= 0 && fileCount >= nextAttempt {
 			nextAttempt = 2*fileCount + 1
 			previous := *anchor
-			proof := p.readClonedProof(ctx, anchor)
+			proof := p.readClonedProof(ctx, anchor, err)
 			if proof == nil && err == nil {
 				proof = p.fetchTransactionProof(ctx, ledgers[:index+1])
 			}
@@ -204,8 +204,9 @@ func (p *passphraseProver) fetchRecords(ctx context.Context, ledgers []chain.Led
 }
 
 // readClonedProof descends the aligned range of anchor in a clone source's segments, since a backup has
-// no transactions files, and no source has a header file for its last ledgers. It returns nil without a proof.
-func (p *passphraseProver) readClonedProof(ctx context.Context, anchor *chain.Anchor) *passphraseProof {
+// no transactions files, and no source has a header file for its last ledgers. It returns nil without a proof,
+// and adds the sources' answers to headerError, the failure of the mirrors, which may be nil.
+func (p *passphraseProver) readClonedProof(ctx context.Context, anchor *chain.Anchor, headerError error) *passphraseProof {
 	for _, source := range p.cloneSources {
 		manifest, err := source.GetManifest(ctx)
 		if err != nil {
@@ -216,31 +217,40 @@ func (p *passphraseProver) readClonedProof(ctx context.Context, anchor *chain.An
 		}
 		size := manifest.Identity.SegmentSize
 		segments, err := clonesource.FetchSegments(ctx, source, chain.Range{First: size.Range(size.Index(anchor.Ledger)).First, Last: anchor.Ledger}, p.survey.options.Catalog.Directory)
-		if err != nil {
-			continue
+		var proof *passphraseProof
+		if err == nil {
+			proof, err = descendSegments(segments, anchor)
+			err = clonesource.NameSegment(source, anchor.Ledger, err)
+			segments.Close()
 		}
-		proof := descendSegments(segments, anchor)
-		if segments.Close(); proof != nil {
+		if proof != nil {
 			return proof
+		}
+		if failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](headerError); isFailure && err != nil {
+			clonesource.AddAnswer(&failure.Failure, source.String(), err)
 		}
 	}
 	return nil
 }
 
 // descendSegments lowers anchor through the ledgers of segments until one gives a proof or fails verification.
-func descendSegments(segments clonesource.Segments, anchor *chain.Anchor) *passphraseProof {
+func descendSegments(segments clonesource.Segments, anchor *chain.Anchor) (*passphraseProof, error) {
 	for _, held := range slices.Backward(segments) {
 		for held.GetRange().Contains(anchor.Ledger) {
 			stored, err := held.ReadLedger(anchor.Ledger)
 			if err != nil {
-				return nil
+				return nil, fmt.Errorf("%w: %w", clonesource.ErrWrongData, err)
 			}
-			if proof, isLowered := descendLedger(&stored, anchor); !isLowered {
-				return proof
+			proof, isLowered := descendLedger(&stored, anchor)
+			if proof != nil {
+				return proof, nil
+			}
+			if !isLowered {
+				return nil, fmt.Errorf("%w: ledger %d does not have the trusted hash", clonesource.ErrWrongData, anchor.Ledger)
 			}
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // descendLedger returns the proof of stored, an unproven copy of the ledger of anchor. If that is the right ledger and gives none, it lowers anchor.

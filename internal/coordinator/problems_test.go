@@ -32,7 +32,7 @@ func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
 	} {
 		workers, now := newWorkerSet(newHub(testIdentity), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
 		workers.logger, workers.verifiedCheckpoint = slog.Default(), 511
-		(&workerSession{workers: workers}).logResult(now, &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot, LeaseProgress: protocol.LeaseProgress{Range: chain.Range{First: 128, Last: 255}}, File: &file})
+		workers.addBadSnapshotProblem(now, &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot, LeaseProgress: protocol.LeaseProgress{Range: chain.Range{First: 128, Last: 255}}, File: &file})
 		now = now.Add(minProblemDuration)
 		if present, _ := workers.problems.list(now); len(present) != 1 && file.Range.Last == 0 {
 			t.Errorf("%s: expected an error before the ledgers are stitched, actual %+v", file.Path, present)

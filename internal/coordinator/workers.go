@@ -127,19 +127,24 @@ func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport
 func (w *workerSession) logResult(now time.Time, result *protocol.LeaseResult) {
 	s := w.workers
 	s.logger.Debug("lease ended", "worker", w.name, "kind", result.Kind, "range", result.Range.String(), "outcome", result.Outcome, "message", result.Message)
-	switch {
-	case result.Outcome == protocol.OutcomeLocalError:
+	if result.Outcome == protocol.OutcomeLocalError {
 		// Each failed attempt renews it, and the worker lists an error that persists.
 		s.problems.addLeaseFailure(now, protocol.Problem{Party: protocol.PartyLocalDisk, Source: w.name, Message: result.Message})
-	case result.Outcome == protocol.OutcomeBadSnapshot && result.File != nil && result.Range.First <= s.verifiedCheckpoint && !s.hasOnlyBackups():
-		if result.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, result.File.Range.Last) {
-			return // replay cannot pass a header file, so it is listed as a block for as long as it matters
-		}
-		start := result.Range.First
-		s.problems.add(now, protocol.Problem{
-			Party: protocol.PartyMirror, Source: w.name, Message: "a start snapshot is unusable, so an earlier chunk replays through it: " + result.Message,
-		}, func() bool { return s.prefix.getStitchedLedger() >= start })
 	}
+}
+
+// addBadSnapshotProblem lists the file of a snapshot that the scheduler has ruled out, if a mirror should have it.
+func (s *workerSet) addBadSnapshotProblem(now time.Time, result *protocol.LeaseResult) {
+	start := result.Range.First
+	if result.File == nil || start > s.verifiedCheckpoint || s.hasOnlyBackups() {
+		return
+	}
+	if result.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, result.File.Range.Last) {
+		return // replay cannot pass a header file, so it is listed as a block for as long as it matters
+	}
+	s.problems.add(now, protocol.Problem{
+		Party: protocol.PartyMirror, Message: "a start snapshot is unusable, so an earlier chunk replays through it: " + result.Message,
+	}, func() bool { return s.prefix.getStitchedLedger() >= start })
 }
 
 func (w *workerSession) buildCommand() *protocol.WorkerCommand {
@@ -204,7 +209,12 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 	s.scheduler.HoldThrough(heldThrough)
 	s.scheduler.SetCloneInput(s.getCloneInput())
 	s.scheduler.SetVerifiedCheckpoint(s.verifiedCheckpoint)
-	for _, action := range s.scheduler.Schedule(now) {
+	s.scheduler.SetTransientTimeout(s.settings.TransientTimeout)
+	actions := s.scheduler.Schedule(now)
+	for _, result := range s.scheduler.TakeBadSnapshots() {
+		s.addBadSnapshotProblem(now, &result)
+	}
+	for _, action := range actions {
 		s.logger.Debug("lease", "worker", action.Worker, "id", action.Lease.ID, "kind", action.Lease.Kind, "range", action.Lease.Range.String(), "cancel", action.Cancel)
 		w := s.sessions[action.Worker]
 		if w == nil {
@@ -263,5 +273,5 @@ func (s *workerSet) listProblems() (problems []protocol.Problem) {
 			Message: "the sync is suspended; correct the trusted hashes, or run 'ledgersync settings set network=URL': " + s.anchorConflict.Error(),
 		})
 	}
-	return append(problems, s.scheduler.ListProblems(time.Now())...)
+	return append(problems, s.scheduler.ListProblems()...)
 }

@@ -11,6 +11,7 @@ import (
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
@@ -69,5 +70,5 @@ func (s *source) fetchBucket(ctx context.Context, hash chain.Hash, home bucketHo
 			slog.Debug("the stores did not supply a bucket", "hash", hash, "error", err)
 		}
 	}
-	return s.pool.GetBucket(ctx, hash, consume)
+	return wrapPartError(s.pool.GetBucket(ctx, hash, consume), protocol.Part{Kind: protocol.PartBucket, Bucket: hash})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -59,33 +58,22 @@ func (l *lease) fetchWithCloneSources(ctx context.Context, request cloneRead, fe
 			return err
 		}
 		combined, isTransient := *failure, false
-		combined.Failure.Answers = slices.Clone(failure.Failure.Answers)
 		for _, source := range l.listInputSources() {
 			if err = l.readInputSource(ctx, &source, &request); err == nil {
 				return nil
 			}
-			if kind := classifyCloneError(err); source.End == 0 || request.ledgers.Last <= source.End {
-				isTransient = isTransient || kind == protocol.AnswerTransient
-				combined.Failure.Answers = append(combined.Failure.Answers, protocol.MirrorAnswer{URL: source.Name, Kind: kind, Reason: fmt.Sprintf("%.300s", err)})
+			if source.End == 0 || request.ledgers.Last <= source.End {
+				isTransient = isTransient || clonesource.ClassifyAnswer(err) == protocol.AnswerTransient
+				clonesource.AddAnswer(&combined.Failure, source.Name, err)
 			}
 		}
-		if ctx.Err() == nil && (!isTransient || time.Now().After(deadline)) {
+		if ctx.Err() == nil && (!isTransient || mirror.IsProbe(ctx) || time.Now().After(deadline)) {
 			return &combined
 		}
 		if !wait.Sleep(ctx, wait.ComputeBackoff(minInputRetryDelay, maxInputRetryDelay, failureCount)) {
 			return context.Cause(ctx)
 		}
 	}
-}
-
-func classifyCloneError(err error) protocol.AnswerKind {
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return protocol.AnswerMissing
-	case errors.Is(err, clonesource.ErrWrongData):
-		return protocol.AnswerInvalid
-	}
-	return protocol.AnswerTransient
 }
 
 // listInputSources returns l.CloneSources, the one that failed most recently last.
@@ -110,7 +98,7 @@ func (l *lease) readInputSource(ctx context.Context, source *inputSource, reques
 	state, store, err := source.state, "", errNoConnectedStore
 	if source.URL == clonesource.FoundLocation {
 		store = source.Store
-	} else if err = request.read(state.Source, source); err == nil || classifyCloneError(err) == protocol.AnswerInvalid || errors.Is(err, httpclient.ErrRetryAfter) {
+	} else if err = request.read(state.Source, source); err == nil || clonesource.ClassifyAnswer(err) == protocol.AnswerInvalid || errors.Is(err, httpclient.ErrRetryAfter) {
 		state.hasAnswered.Store(true)
 	}
 	if relays := l.worker.cloner.sources.listRelays(source.URL, store, request.ledgers.First.CheckpointIndex()); len(relays) > 0 && !state.hasAnswered.Load() {
@@ -118,7 +106,7 @@ func (l *lease) readInputSource(ctx context.Context, source *inputSource, reques
 	}
 	if err == nil {
 		state.inputFailureTime.Store(state.rejectionTime.Load())
-	} else if ctx.Err() == nil && classifyCloneError(err) == protocol.AnswerTransient {
+	} else if ctx.Err() == nil && clonesource.ClassifyAnswer(err) == protocol.AnswerTransient {
 		state.inputFailureTime.Store(time.Now().UnixNano())
 	}
 	return err

@@ -109,6 +109,8 @@ func (l *lease) run() (result protocol.LeaseResult, reusable *replayer, err erro
 		err = l.followTip()
 	case l.Kind == protocol.LeaseWalk:
 		result.Walk, err = l.walkRange()
+	case l.Kind == protocol.LeaseProbe && l.Probe != nil:
+		err = l.probePart(l.ctx, *l.Probe)
 	default:
 		err = fmt.Errorf("unknown lease kind %q", l.Kind)
 	}
@@ -129,14 +131,17 @@ func (l *lease) checkAssignment() error {
 	switch {
 	case l.Range.First == 0 || !l.Kind.IsOpenEnded() && l.Range.Count() == 0:
 		return fmt.Errorf("the lease has the invalid range %s", l.Range)
-	case l.Kind != protocol.LeaseWalk && aligned.First != l.Range.First && !isShort:
+	case l.Kind != protocol.LeaseWalk && l.Kind != protocol.LeaseProbe && aligned.First != l.Range.First && !isShort:
 		return fmt.Errorf("lease range %s does not start a segment of %d ledgers", l.Range, segmentSize)
 	}
 	return nil
 }
 
 // snapshotError is a failure to load the start snapshot or its header.
-type snapshotError struct{ error }
+type snapshotError struct {
+	error
+	start chain.Anchor
+}
 
 func (e snapshotError) Unwrap() error { return e.error }
 
@@ -155,9 +160,9 @@ func (l *lease) classifyFailure(err error, result *protocol.LeaseResult) {
 		l.worker.problems.raiseProblem(problemDamage, err)
 	case needsWholeSnapshot(err): // Only a whole snapshot can show that a file is needed, or that the engine is at fault.
 	case isSnapshot && (file != nil || isUnsupported || isUnknownProtocol || errors.Is(err, pendingmerge.ErrUnproven)):
-		result.Outcome, result.File = protocol.OutcomeBadSnapshot, file
+		result.Outcome, result.File, result.Part = protocol.OutcomeBadSnapshot, file, findFailedPart(err)
 	case file != nil:
-		result.Outcome, result.File = protocol.OutcomeNoGoodCopy, file
+		result.Outcome, result.File, result.Part = protocol.OutcomeNoGoodCopy, file, findFailedPart(err)
 	case isUnsupported:
 		result.Outcome, result.Ledger = protocol.OutcomeUnsupported, unsupported.Ledger
 	case isUnknownProtocol:

@@ -8,6 +8,7 @@ import (
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // The window is the number of checkpoints that are fetched ahead of the engine.
@@ -153,22 +154,17 @@ func (l *lease) fetchInput(ctx context.Context, anchor chain.Anchor, reserve fun
 	if err != nil {
 		return nil, err
 	}
+	sizeBytes := estimateInputBytes(ledgers)
+	fetchFromMirrors := func() error { return l.node.source.pool.GetTransactions(ctx, ledgers) }
 	if prover, ok := l.node.engine.(*meta.Engine); ok && prover.NeedsMeta(ledgers) {
-		reserve(metaSizeFactor * estimateInputBytes(ledgers))
-		return ledgers, l.fetchLedgerContent(ctx, ledgers, func() error { return l.fetchMeta(ctx, ledgers) })
+		sizeBytes *= metaSizeFactor
+		fetchFromMirrors = func() error { return l.fetchMeta(ctx, ledgers) }
+	} else if len(l.CloneSources) > 0 {
+		sizeBytes *= metaSizeFactor
 	}
-	if sizeBytes := estimateInputBytes(ledgers); len(l.CloneSources) > 0 {
-		reserve(metaSizeFactor * sizeBytes)
-	} else {
-		reserve(sizeBytes)
-	}
-	return ledgers, l.fetchLedgerContent(ctx, ledgers, func() error { return l.node.source.pool.GetTransactions(ctx, ledgers) })
-}
-
-// probeInput returns nil if the input of the checkpoint of anchor has a good copy.
-func (l *lease) probeInput(anchor chain.Anchor) error {
-	_, err := l.fetchInput(l.ctx, anchor, func(int64) {})
-	return err
+	reserve(sizeBytes)
+	err = l.fetchLedgerContent(ctx, ledgers, fetchFromMirrors)
+	return ledgers, wrapPartError(err, protocol.Part{Kind: protocol.PartContent, Anchor: anchor})
 }
 
 // estimateInputBytes estimates the size of ledgers with their transactions from the growth of the fee pool.

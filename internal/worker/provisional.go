@@ -99,7 +99,7 @@ func (r *replayer) advanceProvisionally(advance func() ([]chain.Batch, error)) (
 			session, err = p.openSession(ctx)
 		}
 		if err != nil {
-			return nil, snapshotError{fmt.Errorf("start from the snapshot of ledger %d: %w", r.ledger, err)}
+			return nil, snapshotError{fmt.Errorf("start from the snapshot of ledger %d: %w", r.ledger, err), getAnchor(p.ledger)}
 		}
 		r.session.Close()
 		r.session = session

@@ -53,7 +53,7 @@ func (l *lease) openReplayer(start *chain.Ledger) (*replayer, error) {
 	}
 	startTime := time.Now()
 	if err := r.openSession(opener, start); err != nil {
-		return nil, snapshotError{err}
+		return nil, snapshotError{err, chain.Anchor{Ledger: r.ledger, Hash: r.boundary.HeaderHash}}
 	}
 	l.worker.metrics.snapshotSeconds.Observe(time.Since(startTime).Seconds())
 	if l.isShallow.Store(r.deep != nil); r.deep != nil {
@@ -71,7 +71,7 @@ func (l *lease) openAnchoredReplayer(start chain.Anchor) (*replayer, error) {
 	}
 	headers, err := l.node.source.getHeaders(l.ctx, start)
 	if err != nil {
-		return nil, snapshotError{fmt.Errorf("fetch the header of snapshot ledger %d: %w", start.Ledger, err)}
+		return nil, snapshotError{fmt.Errorf("fetch the header of snapshot ledger %d: %w", start.Ledger, err), start}
 	}
 	return l.openReplayer(&headers[len(headers)-1])
 }
@@ -187,7 +187,7 @@ func (l *lease) replayChunk() (*replayer, error) {
 		return nil, err
 	}
 	if index := l.RetryCheckpoint.CheckpointIndex() - l.Range.First.CheckpointIndex(); l.RetryCheckpoint != 0 && index >= 0 && index < len(anchors) {
-		if err := l.probeInput(anchors[index]); err != nil {
+		if _, err := l.fetchInput(l.ctx, anchors[index], func(int64) {}); err != nil {
 			return nil, err
 		}
 	}

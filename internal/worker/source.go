@@ -47,7 +47,7 @@ func (s *source) getHeaders(ctx context.Context, anchor chain.Anchor) ([]chain.L
 	if file.err == nil {
 		s.noteVerified(anchor.Ledger)
 	}
-	return file.ledgers, file.err
+	return file.ledgers, wrapPartError(file.err, protocol.Part{Kind: protocol.PartHeaders, Anchor: anchor})
 }
 
 // getHeaderFile returns the headers of request, at least up to its anchor or the end of the lease's walk.
@@ -82,13 +82,15 @@ func (s *source) probePublication(ctx context.Context, anchor chain.Anchor) erro
 // GetState implements engine.Source.
 func (s *source) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
 	l := getLease(ctx)
-	if !l.isLoading.Load() {
-		return s.pool.GetState(ctx, checkpoint)
+	isLoading := l.isLoading.Load()
+	if isLoading {
+		data = s.fetchStoredState(ctx, checkpoint)
 	}
-	if data = s.fetchStoredState(ctx, checkpoint); data == nil {
-		if data, err = s.pool.GetState(ctx, checkpoint); err != nil {
-			return nil, err
-		}
+	if data == nil {
+		data, err = s.pool.GetState(ctx, checkpoint)
+	}
+	if err != nil || !isLoading {
+		return data, wrapPartError(err, protocol.Part{Kind: protocol.PartState, Anchor: getAnchor(checkpoint)})
 	}
 	state, err := archive.ParseState(data)
 	if err == nil {
@@ -122,5 +124,8 @@ func (s *source) getStoredState(ctx context.Context, checkpoint *chain.Ledger) *
 
 // GetResults implements engine.Source.
 func (s *source) GetResults(ctx context.Context, ledgers []chain.Ledger) error {
-	return s.pool.GetResults(ctx, ledgers)
+	if err := s.pool.GetResults(ctx, ledgers); err != nil {
+		return wrapPartError(err, protocol.Part{Kind: protocol.PartResults, Anchor: getAnchor(&ledgers[len(ledgers)-1])})
+	}
+	return nil
 }

@@ -50,6 +50,9 @@ func (l *lease) walkHeaders(ledgers chain.Range, top *chain.Anchor) (*protocol.W
 			fetcher.avoidMirror(file.mirror)
 			file = l.node.source.getHeaderFile(l.ctx, mirror.HeaderRequest{Checkpoint: link.Ledger, Anchor: &link, IsUnproven: top == nil})
 		}
+		if top != nil {
+			file.err = wrapPartError(file.err, protocol.Part{Kind: protocol.PartHeaders, Anchor: link})
+		}
 		if file.err != nil {
 			return result, fmt.Errorf("walk the headers of %s: %w", ledgers, file.err)
 		}

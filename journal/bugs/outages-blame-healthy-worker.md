@@ -1,4 +1,4 @@
-# Open: repeated outages of a mirror make status name a healthy worker
+# Repeated outages of a mirror make status name a healthy worker
 
 ## Found by
 
@@ -14,11 +14,11 @@ By reading: the confirming retry waits out the outage and succeeds, which counts
 
 ## Fix
 
-None was tried. A retry that itself met transient failures should prove nothing, but a lease's result does not report them.
+[Rounds of probes](../probe-rounds.md). Before them it was left open. A retry that itself met transient failures should prove nothing, but a lease's result does not report them.
 
 ## Test
 
-`TestRetryThatOutlastsAnOutageBlamesNoWorker` is an expected failure. The tester's script depends on which worker has the lowest chunk, and is not kept.
+`TestRetryThatOutlastsAnOutageBlamesNoWorker`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: a retry that waits for a connection confirms a false halt
+# A retry that waits for a connection confirms a false halt
 
 ## Found by
 
@@ -15,13 +15,13 @@ The retry's requests wait in the worker's queue behind the prefetches of its chu
 
 ## Fix
 
-None. The [fix of the block's cause](record5-1-outage-at-chunk-start.md) shortened this halt from 60 s, and the healthy worker keeps its chunk.
+[Rounds of probes](../probe-rounds.md). Before them it was left open. The [fix of the block's cause](record5-1-outage-at-chunk-start.md) shortened this halt from 60 s, and the healthy worker keeps its chunk.
 The scheduler cannot tell a queued request from one that fails transiently, and waiting for the retry's result would delay every true halt by further transient timeouts.
 Priority for a retry's requests in the mirror pool is untried. It would delay a follower on the same worker.
 
 ## Test
 
-`mirrors/one_worker_halts_at_chunk_start.py`, an expected failure.
+`mirrors/one_worker_halts_at_chunk_start.py` and `TestProbeDoesNotWaitForTheConnectionOfAnotherFetch`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: a worker that fails every lease is neither backed off nor named
+# A worker that fails every lease is neither backed off nor named
 
 ## Found by
 
@@ -17,13 +17,13 @@ One worker's report rules out a snapshot for all, with a doubling span, and no o
 
 ## Fix
 
-None. An attempt counted a failure as refuted once another worker replayed that checkpoint, unless the first had made progress meanwhile. It is reverted: in the scheduler's test harness,
+[Rounds of probes](../probe-rounds.md). Before them it was left open. An attempt counted a failure as refuted once another worker replayed that checkpoint, unless the first had made progress meanwhile. It is reverted: in the scheduler's test harness,
 with a mirror that gained one missing file every 7 s, it backed off and named all four healthy workers. A later success does not show that the file was available at the time of the failure.
 It also left the snapshots ruled out. A confirmation of each bad snapshot by a second worker is untried, and would repeat the download of every snapshot that is really bad.
 
 ## Test
 
-`mirrors/one_worker_rules_out_snapshots.py`, an expected failure.
+`mirrors/one_worker_rules_out_snapshots.py` and `TestWorkerThatFailsEveryLeaseIsNamedUntilItIsRepaired`.
 
 ## Cost
 

@@ -8,7 +8,6 @@ import (
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/trust"
-	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -17,8 +16,8 @@ const (
 	// engineRetryInterval is the time between attempts at a ledger that the
 	// engine failed on, in case the worker's hardware was at fault.
 	engineRetryInterval = time.Minute
-	// badStartTimeout is how long a snapshot without a good copy is avoided.
-	badStartTimeout = 20 * time.Second
+	// probeInterval is the time between the rounds of a block.
+	probeInterval = trust.RetryInterval
 	// outageTimeout is how long no lease may advance after a transient timeout before the halt is settled.
 	outageTimeout = 2 * stallTimeout
 )
@@ -33,8 +32,23 @@ type Block struct {
 	Since    time.Time
 	// IsProvisional is true while the clone sources may have input that the failed lease lacked, so that the block is no halt yet.
 	IsProvisional bool
+	// IsUnconfirmed is true if only the failure of a lease shows the block, so that it is no halt.
+	IsUnconfirmed bool
 
-	// cloneInput is that of the failed lease.
+	// part is what a round probes. It is nil if only a replay repeats the failure. failedWorkers then names those that have tried.
+	part          *protocol.Part
+	failedWorkers []string
+	// reporter is the worker of the failed lease, until the first round. probeTime is when the next round is due.
+	reporter  *worker
+	probeTime time.Time
+	// definiteTime is when the answers were last definite. It is zero if the failed lease has waited for a whole transient timeout.
+	definiteTime time.Time
+	isConfirmed  bool
+
+	// walk is set for a block of the header walk, and index for that of an aligned range.
+	walk  *trust.FailedWalk
+	index int
+	// cloneInput is that of the failed lease or round.
 	cloneInput CloneInput
 	retryTime  time.Time
 	// highestAnchor is the highest anchored ledger at Since.
@@ -55,83 +69,119 @@ type CloneInput struct {
 	HasDigests bool
 }
 
-// badStart marks a segment boundary at which no chunk should start.
-type badStart struct {
-	until time.Time
-	span  int
+// failure is the result of a lease that has failed.
+type failure struct {
+	protocol.LeaseResult
+	lease *lease
 }
 
-// retryState is what keeps failing work from being leased again at once, beside the blocks.
-type retryState struct {
-	queue trust.RetryQueue
-	// failedStarts holds the aligned ranges whose own snapshot has failed, until they are committed.
-	failedStarts map[int]bool
-	// rejectionCounts holds how often the segment of an aligned range was deleted as wrong.
-	rejectionCounts map[int]int
-	// failureTimes holds when each worker, by name, last failed at a task that is not finished.
-	failureTimes map[task]map[string]time.Time
-	// confirmations holds the state of the failed tasks that are, or were, the lowest.
-	confirmations map[task]confirmation
-	// isSourceRepaired is true from the end of a block until the others are due.
-	isSourceRepaired bool
-}
-
-func newRetryState() retryState {
-	return retryState{failedStarts: map[int]bool{}, rejectionCounts: map[int]int{}, failureTimes: map[task]map[string]time.Time{}, confirmations: map[task]confirmation{}}
-}
-
-func (s *Scheduler) addBlock(now time.Time, l *lease, result *protocol.LeaseResult) {
-	failed := result.Uploaded + 1
-	if result.File != nil && result.File.Range.First > 0 {
-		failed = max(failed, result.File.Range.First) // a retry fails before it uploads
+func (s *Scheduler) addBlock(now time.Time, failed *failure) {
+	ledger := failed.Uploaded + 1
+	if failed.File != nil {
+		ledger = max(ledger, failed.File.Range.First) // a retry fails before it uploads
 	}
-	s.growSegments(s.size.Index(failed))
-	index, isBlocked := s.findBlockedRange(now, failed)
+	s.growSegments(s.size.Index(ledger))
+	index, isBlocked := s.findBlockedRange(now, ledger)
 	if !isBlocked {
 		return
 	}
-	block := &Block{
-		Cause: result.Outcome, Boundary: max(failed-1, s.segments[index].covered), Message: result.Message, File: result.File, Since: now,
-		retryTime: now.Add(engineRetryInterval), highestAnchor: s.config.Anchors.GetHighest(), checkpoint: failed.Checkpoint(), cloneInput: l.cloneInput,
-	}
+	block := newBlock(now, failed)
+	block.index, block.checkpoint = index, ledger.Checkpoint()
+	block.Boundary = max(ledger-1, s.segments[index].covered)
 	block.isPassed = block.Boundary == s.size.Range(index).Last
-	if l.Kind == protocol.LeaseFollow {
-		block.followerNext = result.Uploaded + 1
-	}
-	if previous := s.blocks[index]; previous != nil && previous.Boundary == block.Boundary {
-		block.Since, block.highestAnchor = previous.Since, previous.highestAnchor
-	} else {
-		delete(s.retries.confirmations, newReplayTask(index))
+	block.highestAnchor = s.config.Anchors.GetHighest()
+	if previous := s.blocks[index]; previous != nil {
+		block = s.mergeBlocks(previous, block)
 	}
 	s.blocks[index] = block
-	s.recordFailure(now, newReplayTask(index), l.worker)
-	if block.Cause == protocol.OutcomeNoGoodCopy {
-		block.retryTime = s.retries.queue.ReserveTime(now, index == s.findLowestBlock(), block.Since.Equal(now))
+	block.followerNext = 0
+	if failed.Kind == protocol.LeaseFollow {
+		block.followerNext = failed.Uploaded + 1
 	}
-	if file := block.File; file != nil && !file.HasAnswer(protocol.AnswerTransient) && file.VerifiedCheckpoint <= file.Range.Last && file.Range.Last < s.verifiedCheckpoint {
-		// Only the next attempt can show that the file is due, so it must not wait for an idle worker.
-		s.orphans = append(s.orphans, hold{first: index, last: index, until: block.retryTime.Add(orphanDelay)})
+	s.planRetry(now, block, failed.lease.worker)
+}
+
+func newBlock(now time.Time, failed *failure) *Block {
+	block := &Block{
+		Cause: failed.Outcome, Message: failed.Message, File: failed.File, Since: now,
+		part: failed.Part, reporter: failed.lease.worker, cloneInput: failed.lease.cloneInput,
 	}
+	if block.Cause == protocol.OutcomeBadSnapshot {
+		block.Cause = protocol.OutcomeNoGoodCopy
+	}
+	if block.part != nil && *block.part == block.reporter.passedPart {
+		block.part = nil // The lease needs more than its probe has read.
+	}
+	if block.File != nil && !block.File.HasAnswer(protocol.AnswerTransient) {
+		block.definiteTime = now
+	}
+	return block
 }
 
-// isOutageAtStart reports whether a lease has waited a whole transient timeout for the header file
-// before its range. That file is committed, so no earlier chunk reports it, and none can replay through it.
-func (s *Scheduler) isOutageAtStart(result *protocol.LeaseResult) bool {
-	before := result.Range.First - 1
-	index := s.size.Index(before)
-	return isHeaderOutage(result) && index < len(s.segments) && s.segments[index].covered >= before
+// mergeBlocks returns the block of an aligned range in which a second lease has failed.
+func (s *Scheduler) mergeBlocks(previous, next *Block) *Block {
+	// Only a round ends or changes a block that rounds observe, unless the lease has found an earlier
+	// obstacle, or has started in the range itself where previous is in a committed one before it.
+	first := s.size.Range(next.index).First
+	isEarlier := next.Boundary < previous.Boundary || previous.checkpoint < first && next.checkpoint >= first
+	if previous.part != nil && !previous.probeTime.IsZero() && next.Cause == previous.Cause && !isEarlier {
+		return previous
+	}
+	if previous.Boundary != next.Boundary {
+		return next
+	}
+	next.Since, next.highestAnchor = previous.Since, previous.highestAnchor
+	if previous.part == nil && previous.File != nil && next.File != nil && previous.File.Path == next.File.Path {
+		next.part = nil
+		next.failedWorkers = previous.failedWorkers
+	}
+	return next
 }
 
-// isHeaderOutage is isOutageAtStart for a header file that need not be committed.
-func isHeaderOutage(result *protocol.LeaseResult) bool {
-	return result.File != nil && result.File.HasAnswer(protocol.AnswerTransient) && result.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, result.Range.First-1)
+// planRetry sets when a lease tries block again, after a failure of w.
+func (s *Scheduler) planRetry(now time.Time, block *Block, w *worker) {
+	if block.Cause != protocol.OutcomeNoGoodCopy {
+		block.isConfirmed, block.retryTime = true, now.Add(engineRetryInterval)
+		return
+	}
+	isLowest := block.index == s.findLowestBlock()
+	block.retryTime = s.retryQueue.ReserveTime(now, isLowest)
+	if block.part != nil {
+		return
+	}
+	// Only a replay repeats the failure, so workers try it in turn. After transient answers each would wait for a timeout of its own.
+	if len(block.failedWorkers) < probeCount && !slices.Contains(block.failedWorkers, w.name) {
+		block.failedWorkers = append(block.failedWorkers, w.name)
+		if isLowest {
+			block.retryTime = now
+		}
+	}
+	block.isConfirmed = len(block.failedWorkers) == probeCount || len(s.listUntriedWorkers(now, block)) == 0 || block.definiteTime.IsZero()
 }
 
-// isBlockedAtStart reports whether the block with the given index is that of a chunk at the header file before its aligned range.
-// Its retry keeps that start, since an earlier one needs the same file. A follower may get those ledgers from the network instead.
-func (s *Scheduler) isBlockedAtStart(index int) bool {
-	block := s.blocks[index]
-	return block != nil && block.followerNext == 0 && block.File != nil && block.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, s.size.Range(index).First-1)
+// listUntriedWorkers returns the workers that have neither failed at block nor hung in a retry of it.
+func (s *Scheduler) listUntriedWorkers(now time.Time, block *Block) []*worker {
+	retries := s.listRetries(block.index)
+	return slices.DeleteFunc(s.listActiveWorkers(), func(w *worker) bool {
+		isHung := func(l *lease) bool { return l.worker == w && now.Sub(l.activityTime) > probeTimeout }
+		return slices.Contains(block.failedWorkers, w.name) || slices.ContainsFunc(retries, isHung)
+	})
+}
+
+// applyFailedRound follows the round r, in which no worker got a good copy. That
+// confirms the block if the answers are definite, or have not been for transientTimeout.
+func (b *Block) applyFailedRound(now time.Time, r *round, transientTimeout time.Duration) {
+	result, isDefinite := r.selectFailure()
+	if isDefinite {
+		b.definiteTime = now
+	} else if now.Sub(b.definiteTime) < transientTimeout {
+		return
+	}
+	if result != nil {
+		b.File, b.Message = result.File, result.Message
+	}
+	b.File.VerifiedCheckpoint = r.verifiedCheckpoint
+	b.isConfirmed, b.cloneInput = true, r.cloneInput
 }
 
 // findBlockedRange returns the index of the aligned range that cannot be completed while replay fails at
@@ -145,7 +195,7 @@ func (s *Scheduler) findBlockedRange(now time.Time, failed chain.Sequence) (inde
 		for index < len(s.segments) && s.segments[index].full {
 			index++
 		}
-		if index == len(s.segments) || !s.retries.failedStarts[index] {
+		if index == len(s.segments) || !s.failedStarts[index] {
 			delete(s.starts, index) // it was only near a bad snapshot, so its own is tried next
 			return index, false
 		}
@@ -171,18 +221,25 @@ func (s *Scheduler) findLowestBlock() int {
 	return lowest
 }
 
+// listLowestBlocks returns the first block of replay and that of the header walk, as far as they exist.
+func (s *Scheduler) listLowestBlocks() []*Block {
+	return slices.DeleteFunc([]*Block{s.blocks[s.findLowestBlock()], s.walkBlock}, func(block *Block) bool { return block == nil })
+}
+
 // endBlock forgets the failures in the aligned range with the given index that the stores have now passed.
 func (s *Scheduler) endBlock(index int) {
 	state := s.segments[index]
 	if state.full {
-		delete(s.retries.failedStarts, index)
-		delete(s.retries.failureTimes, newReplayTask(index))
+		delete(s.failedStarts, index)
 	}
 	if block := s.blocks[index]; block != nil && (state.covered > block.Boundary || state.full) {
-		delete(s.blocks, index)
-		delete(s.retries.confirmations, newReplayTask(index))
-		s.retries.isSourceRepaired = s.retries.isSourceRepaired || block.Cause == protocol.OutcomeNoGoodCopy
+		s.removeBlock(block)
 	}
+}
+
+func (s *Scheduler) removeBlock(block *Block) {
+	delete(s.blocks, block.index)
+	s.isSourceRepaired = s.isSourceRepaired || block.Cause == protocol.OutcomeNoGoodCopy
 }
 
 // isObsolete reports whether no ledger after the block with the given index is known, so that nothing would retry it.
@@ -190,25 +247,21 @@ func (s *Scheduler) isObsolete(index int) bool {
 	return !s.isNeeded(index) && (s.isFollowingStopped || s.tip <= s.blocks[index].Boundary)
 }
 
-// needsHeaders reports whether the watermark can depend on the header file of ledgers. Followers need no anchors.
-func (s *Scheduler) needsHeaders(ledgers chain.Range) bool {
-	return s.lacksLedgers() && (s.followStart > s.firstNeeded || s.segments[s.firstNeeded].covered < ledgers.Last)
-}
-
 // expireBlocks forgets the failures that no needed ledger depends on. The tip that a follower has failed at may be reported a little later.
 func (s *Scheduler) expireBlocks(now time.Time) {
 	maps.DeleteFunc(s.blocks, func(index int, block *Block) bool { return s.isObsolete(index) && now.Sub(block.Since) > stallTimeout })
-	if !s.retries.failedStarts[s.firstNeeded] {
+	if !s.failedStarts[s.firstNeeded] {
 		s.walker.ForgetFailures(s.findWalkFloor())
 	}
+	s.updateWalkBlock(nil)
 }
 
 // advanceRetries lets no block wait in the queue once a source was repaired, since the repair rarely concerns one file.
 func (s *Scheduler) advanceRetries(now time.Time) {
-	if !s.retries.isSourceRepaired {
+	if !s.isSourceRepaired {
 		return
 	}
-	s.retries.isSourceRepaired, s.retries.queue = false, trust.RetryQueue{}
+	s.isSourceRepaired, s.retryQueue = false, trust.RetryQueue{}
 	for _, block := range s.blocks {
 		if limit := now.Add(trust.RetryInterval); block.Cause == protocol.OutcomeNoGoodCopy && block.retryTime.After(limit) {
 			block.retryTime = limit
@@ -237,19 +290,75 @@ func (s *Scheduler) recordCloneInput(l *lease) {
 // advanceOutdatedRetries makes each outdated block due, whether its lease failed before or after the input became known.
 func (s *Scheduler) advanceOutdatedRetries(now time.Time) {
 	for _, block := range s.blocks {
-		if s.isOutdated(block) && block.retryTime.After(now) {
-			block.retryTime = now
+		if s.isOutdated(block) {
+			block.makeDue(now)
 		}
 	}
 }
 
-// RetryBlocks makes the lowest block due at once, and the others soon, because the sources have changed.
+// makeDue lets a lease or a round try b at once.
+func (b *Block) makeDue(now time.Time) {
+	b.retryTime = now
+	if b.probeTime.After(now) {
+		b.probeTime = now
+	}
+}
+
+// RetryBlocks makes the lowest blocks due at once, and the others soon, because the sources have changed.
 func (s *Scheduler) RetryBlocks(now time.Time) {
-	s.retries.isSourceRepaired = true
-	lowest := s.findLowestBlock()
-	for index, block := range s.blocks {
-		if index == lowest || block.Cause != protocol.OutcomeNoGoodCopy {
-			block.retryTime = now
+	s.isSourceRepaired = true
+	for _, block := range s.listLowestBlocks() {
+		block.makeDue(now)
+	}
+	for _, block := range s.blocks {
+		if block.Cause != protocol.OutcomeNoGoodCopy {
+			block.makeDue(now)
+		}
+	}
+}
+
+// listRetries returns the running retries of the aligned range with the given index.
+func (s *Scheduler) listRetries(index int) []*lease {
+	return slices.DeleteFunc(slices.Collect(s.iterateLeases(protocol.LeaseReplay)), func(l *lease) bool {
+		return !l.isRetry || s.size.Index(l.Range.Last) != index
+	})
+}
+
+// findUrgentRetry returns the lowest block if no round can observe it, and otherwise nil.
+func (s *Scheduler) findUrgentRetry() *Block {
+	if block := s.blocks[s.findLowestBlock()]; block != nil && block.part == nil {
+		return block
+	}
+	return nil
+}
+
+// startUrgentRetry gives the block of findUrgentRetry to the worker whose last failure is the oldest, unless a retry of it makes progress.
+func (s *Scheduler) startUrgentRetry(now time.Time) {
+	block := s.findUrgentRetry()
+	if block == nil || now.Before(block.retryTime) {
+		return
+	}
+	running := s.listRetries(block.index)
+	if slices.ContainsFunc(running, func(l *lease) bool { return !l.isStalled(now) }) {
+		return
+	}
+	workers := s.listUntriedWorkers(now, block)
+	if block.isConfirmed || len(workers) == 0 {
+		workers = s.listActiveWorkers()
+	}
+	workers = slices.DeleteFunc(workers, func(w *worker) bool {
+		if block.Cause != protocol.OutcomeNoGoodCopy && s.countFreeSlots(now, w) <= 0 {
+			return true // The workers above an engine failure are idle, so no chunk below it is slowed.
+		}
+		return slices.ContainsFunc(running, func(l *lease) bool { return l.worker == w })
+	})
+	slices.SortStableFunc(workers, func(a, b *worker) int {
+		return cmp.Or(a.failureTime.Compare(b.failureTime), len(a.leases)-len(b.leases))
+	})
+	for _, w := range workers {
+		if l := s.startChunkAt(now, w, block.index); l != nil {
+			l.stallTimeout <<= min(len(running), maxStallDoublings) // while a mirror fails transiently, every copy stalls
+			return
 		}
 	}
 }
@@ -257,8 +366,8 @@ func (s *Scheduler) RetryBlocks(now time.Time) {
 // RejectRange records that the segment of the aligned range with the given index was deleted because it
 // contradicts another. The first replay starts at once, and each further one after a longer backoff.
 func (s *Scheduler) RejectRange(now time.Time, index int) {
-	count := s.retries.rejectionCounts[index]
-	if s.retries.rejectionCounts[index]++; count > 0 {
+	count := s.rejectionCounts[index]
+	if s.rejectionCounts[index]++; count > 0 {
 		until := now.Add(wait.ComputeBackoff(time.Second, engineRetryInterval, count))
 		s.holds = append(s.holds, hold{first: index, last: index, until: until, uploaded: s.size.Range(index).Last})
 	}
@@ -282,34 +391,26 @@ func (s *Scheduler) getReachableBoundary(block *Block) chain.Sequence {
 	return min(block.Boundary, max(block.followerNext-1, s.segments[index].covered))
 }
 
-// ListBlocks returns the blocked points in ascending order, those of the header walk included.
-// While the lowest failure of a kind is unconfirmed, it omits every unconfirmed one.
+// ListBlocks returns the blocked points in ascending order, those of the header walk included, from the lowest confirmed one on.
 func (s *Scheduler) ListBlocks() []Block {
-	var blocks []Block
-	isConfirming := s.isUnconfirmed(newReplayTask(s.findLowestBlock()))
+	blocks := s.listWalkBlocks()
 	for index, block := range s.blocks {
-		if !block.isPassed && !s.isObsolete(index) && (!isConfirming || !s.isUnconfirmed(newReplayTask(index))) {
+		if !block.isPassed && !s.isObsolete(index) {
 			listed := *block
 			listed.Boundary, listed.IsProvisional = s.getReachableBoundary(block), s.isOutdated(block)
 			blocks = append(blocks, listed)
 		}
 	}
-	failures := s.walker.ListFailures()
-	for _, failure := range failures {
-		if s.isUnconfirmed(newWalkTask(failures[0])) && s.isUnconfirmed(newWalkTask(failure)) || !s.needsHeaders(failure.File.Range) {
-			continue
-		}
-		// The ledgers below the file are proven only up to the next trusted hash.
-		boundary := failure.File.Range.First - 1
-		for boundary > 0 && (s.size.Index(boundary) >= len(s.segments) || s.getAnchored(s.size.Index(boundary)) < s.size.Range(s.size.Index(boundary)).First) {
-			boundary = s.size.Range(s.size.Index(boundary)).First - 1
-		}
-		if boundary > 0 {
-			boundary = min(boundary, s.getAnchored(s.size.Index(boundary)))
-		}
-		blocks = append(blocks, Block{Cause: protocol.OutcomeNoGoodCopy, Boundary: boundary, Message: failure.Message, File: failure.File, Since: failure.Since})
+	for index := range blocks {
+		blocks[index].IsUnconfirmed = !blocks[index].isConfirmed
 	}
-	slices.SortStableFunc(blocks, func(a, b Block) int { return cmp.Compare(a.Boundary, b.Boundary) })
+	slices.SortStableFunc(blocks, func(a, b Block) int {
+		order := cmp.Or(cmp.Compare(a.Boundary, b.Boundary), compareBools(a.IsUnconfirmed, b.IsUnconfirmed))
+		return cmp.Or(order, compareBools(a.walk != nil, b.walk != nil))
+	})
+	for len(blocks) > 0 && blocks[0].IsUnconfirmed {
+		blocks = blocks[1:]
+	}
 	return blocks
 }
 
@@ -324,69 +425,4 @@ func (s *Scheduler) getStopIndex() int {
 		}
 	}
 	return stop
-}
-
-// markBadStart rules out the snapshot before the aligned range with the given
-// index. A deep bucket belongs to many snapshots, so each failure next to an
-// earlier one rules out twice as many neighbours.
-func (s *Scheduler) markBadStart(now time.Time, index int) {
-	s.retries.failedStarts[index] = true
-	span := 1
-	for _, neighbour := range []int{index - 1, index + 1} {
-		if start := s.starts[neighbour]; start != nil {
-			span = max(span, min(2*start.span, len(s.segments)))
-		}
-	}
-	for marked := max(1, index-span+1); marked < index+span; marked++ {
-		s.starts[marked] = &badStart{until: now.Add(badStartTimeout), span: span}
-	}
-}
-
-// expireBadStarts keeps a start bad for as long as its header file fails transiently, or a chunk that
-// would replay through it waits for its own snapshot, since each attempt takes a whole timeout.
-func (s *Scheduler) expireBadStarts(now time.Time) {
-	for l := range s.iterateLeases(protocol.LeaseReplay) {
-		for index := s.size.Index(l.Range.First) + 1; l.Loading && l.isStalled(now) && index <= s.size.Index(l.Range.Last) && s.starts[index] != nil; index++ {
-			s.starts[index].until = now.Add(badStartTimeout)
-		}
-	}
-	maps.DeleteFunc(s.starts, func(_ int, start *badStart) bool { return now.After(start.until) })
-	keepBadStart := func(file *protocol.FileFailure) {
-		if file == nil || !file.HasAnswer(protocol.AnswerTransient) {
-			return
-		}
-		index := s.size.Index(file.Range.Last)
-		if s.starts[index+1] == nil && file.Path == archive.GetCheckpointPath(archive.CategoryLedger, s.size.Range(index).Last) {
-			s.starts[index+1] = &badStart{until: now, span: 1}
-		}
-	}
-	for index, block := range s.blocks {
-		if !s.isBlockedAtStart(index) {
-			keepBadStart(block.File)
-		}
-	}
-	for _, failure := range s.walker.ListFailures() {
-		keepBadStart(failure.File)
-	}
-}
-
-// findRetainingWorker returns the index in workers of one whose open engine
-// session ends just before the aligned range with the given index, or -1.
-func (s *Scheduler) findRetainingWorker(workers []*worker, index int) int {
-	before := s.size.Range(index).First - 1
-	return slices.IndexFunc(workers, func(w *worker) bool { return before > 0 && w.retainedLedger == before })
-}
-
-// findStart returns where a chunk must start to reach the aligned range with
-// the given index: there, or at an earlier boundary from which it replays
-// committed segments again. It returns false if the chunk before will arrive at
-// index by itself, or if nothing can.
-func (s *Scheduler) findStart(idle []*worker, index int) (int, bool) {
-	for s.starts[index] != nil && s.findRetainingWorker(idle, index) < 0 {
-		index--
-		if !s.segments[index].full || s.getAnchored(index) != s.size.Range(index).Last {
-			return 0, false
-		}
-	}
-	return index, true
 }

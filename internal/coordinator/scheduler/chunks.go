@@ -23,13 +23,13 @@ const (
 // assignChunks gives idle workers to the ranges that would finish last, and cuts
 // each of those so that its parts finish together.
 func (s *Scheduler) assignChunks(now time.Time) {
-	s.retryLowestBlock(now)
+	s.startUrgentRetry(now)
 	idle := s.takeOverLoadingLeases(now, s.listIdleWorkers(now))
 	if len(idle) == 0 && !slices.ContainsFunc(s.orphans, func(h hold) bool { return now.After(h.until) }) {
 		return
 	}
-	lowest := s.findLowestBlock()
-	runs := slices.DeleteFunc(s.listStartableRuns(now, idle), func(waiting run) bool { return waiting.retryCheckpoint != 0 && waiting.last == lowest })
+	urgent := s.findUrgentRetry()
+	runs := slices.DeleteFunc(s.listStartableRuns(now, idle), func(waiting run) bool { return urgent != nil && waiting.last == urgent.index })
 	if len(idle) == 0 {
 		s.assignOrphans(now, runs)
 		return
@@ -84,6 +84,9 @@ func (s *Scheduler) listStartableRuns(now time.Time, idle []*worker) []run {
 	var runs []run
 	for _, waiting := range s.listWaitingRuns(now) {
 		start, found := s.findStart(idle, waiting.first)
+		if found && s.isStartProbed(start) {
+			continue
+		}
 		if found && start == waiting.first {
 			runs = append(runs, waiting)
 			continue
@@ -210,7 +213,7 @@ func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker, fl
 	}
 	last := c.last
 	for _, first := range starts[:min(len(starts), len(idle))] {
-		workerIndex := s.chooseWorker(idle, first)
+		workerIndex := s.chooseWorker(now, idle, first)
 		s.startChunk(now, idle[workerIndex], run{first: first, last: last, retryCheckpoint: c.retryCheckpoint})
 		idle = slices.Delete(idle, workerIndex, workerIndex+1)
 		last = first - 1
@@ -224,14 +227,14 @@ func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker, fl
 
 // chooseWorker returns the index in idle of the worker that can start soonest
 // at the aligned range with the given index. Nearby snapshots share their deep
-// buckets, so that is the worker whose last chunk ended nearest. One that has failed there comes last.
-func (s *Scheduler) chooseWorker(idle []*worker, index int) int {
+// buckets, so that is the worker whose last chunk ended nearest. One that may be faulty comes last.
+func (s *Scheduler) chooseWorker(now time.Time, idle []*worker, index int) int {
 	start := s.size.Range(index).First
 	getDistance := func(w *worker) chain.Sequence { return max(start, w.cachedLedger) - min(start, w.cachedLedger) }
 	needsLoad := func(w *worker) bool { return start == 1 || w.retainedLedger != start-1 }
 	return slices.Index(idle, slices.MinFunc(idle, func(a, b *worker) int {
 		return cmp.Or(
-			s.compareFailures(newReplayTask(index), a, b), compareBools(needsLoad(a), needsLoad(b)),
+			compareHealth(now, a, b), compareBools(needsLoad(a), needsLoad(b)),
 			compareBools(len(a.leases) != len(idle[0].leases), len(b.leases) != len(idle[0].leases)), cmp.Compare(getDistance(a), getDistance(b)),
 		)
 	}))
@@ -251,6 +254,19 @@ func (s *Scheduler) startChunk(now time.Time, w *worker, chunk run) *lease {
 	l := s.startLease(now, w, message)
 	l.isRetry = chunk.retryCheckpoint != 0
 	return l
+}
+
+// startChunkAt leases to w, which may be busy, the waiting run with the aligned range of the given index. It returns nil if that cannot start.
+func (s *Scheduler) startChunkAt(now time.Time, w *worker, index int) *lease {
+	if s.isCloning || !w.isAvailable(now) || s.countFreeSlots(now, w) < 0 {
+		return nil
+	}
+	for _, waiting := range s.listStartableRuns(now, []*worker{w}) {
+		if waiting.first <= index && index <= waiting.last {
+			return s.startChunk(now, w, waiting)
+		}
+	}
+	return nil
 }
 
 // assignOrphans runs the ranges of lost leases on the busy workers with the least left to do.

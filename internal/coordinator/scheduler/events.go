@@ -29,7 +29,9 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 		}
 	}
 	for i := range report.Results {
-		if err := s.applyResult(now, w, &report.Results[i]); err != nil {
+		if result := &report.Results[i]; result.Kind == protocol.LeaseProbe {
+			s.applyProbeReport(now, &result.LeaseProgress, result)
+		} else if err := s.applyResult(now, w, result); err != nil {
 			return err
 		}
 	}
@@ -39,6 +41,8 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 	for _, progress := range report.Leases {
 		if l := w.findLease(progress.ID); l != nil {
 			s.applyProgress(now, l, progress)
+		} else if progress.Kind == protocol.LeaseProbe {
+			s.applyProbeReport(now, &progress, nil)
 		}
 	}
 	return nil
@@ -48,6 +52,7 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 func (s *Scheduler) DisconnectWorker(now time.Time, name string) {
 	if index, found := s.findWorker(name); found {
 		s.workers[index].connected, s.workers[index].disconnectTime = false, now
+		s.dropProbes(s.workers[index])
 	}
 }
 
@@ -68,8 +73,11 @@ func (s *Scheduler) adoptLeases(now time.Time, w *worker, reported []protocol.Le
 			s.loseLease(now, l)
 		}
 	}
+	s.dropProbes(w)
 	for _, progress := range reported {
-		if l := w.findLease(progress.ID); l == nil {
+		if l := w.findLease(progress.ID); progress.Kind == protocol.LeaseProbe {
+			s.actions = append(s.actions, Action{Worker: w.name, Lease: protocol.Lease{ID: progress.ID}, Cancel: true})
+		} else if l == nil {
 			w.addLease(now, progress)
 		} else if l.Range.Last < progress.Range.Last {
 			s.restateLease(l) // the previous session lost the message
@@ -86,6 +94,9 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 	if progress.Uploaded != l.Uploaded {
 		s.recordSegmentTiming(now, l)
 		l.resultTime, l.isStraggler = now, false
+		if l.Kind == protocol.LeaseReplay {
+			l.worker.fault = fault{} // It can fetch the input of a whole segment.
+		}
 	}
 	if l.Loading && !progress.Loading {
 		if l.loadsSnapshot && !progress.HasUnusualStart {
@@ -119,7 +130,12 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 		l = w.addLease(now, result.LeaseProgress) // it ended while the worker had no session
 	}
 	s.applyProgress(now, l, result.LeaseProgress)
-	s.recordOutcome(now, l, result)
+	if result.Outcome != protocol.OutcomeDone {
+		w.failureTime = now
+		if l.Kind == protocol.LeaseFollow {
+			w.replacementTime = now
+		}
+	}
 	if result.Outcome == protocol.OutcomeLocalError {
 		w.retryTime = now.Add(min(time.Second<<min(w.failureCount, 8), stallTimeout))
 		w.failureCount++
@@ -133,29 +149,14 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 	s.releaseLease(now, l)
 	switch {
 	case result.Kind == protocol.LeaseWalk:
-		defer s.recordWalkFailure(now, w, result.File)
+		defer s.updateWalkBlock(w)
 		return s.walker.ApplyResult(now, result)
 	case l.Kind == protocol.LeaseFollow && s.hasOtherFollower(now, l): // which reports any failure that concerns the chain
-		w.replacementTime, s.followRetryTime = now, now.Add(trust.RetryInterval)
-	case result.Outcome == protocol.OutcomeBadSnapshot && s.isOutageAtStart(result):
-		outage := *result
-		outage.Outcome = protocol.OutcomeNoGoodCopy // The block is confirmed and retried like that of any other file.
-		s.addBlock(now, l, &outage)
-		if index := s.size.Index(result.Range.First); !s.isBlockedAtStart(index) {
-			s.markBadStart(now, index)
-		}
+		s.followRetryTime = now.Add(trust.RetryInterval)
 	case result.Outcome == protocol.OutcomeBadSnapshot:
-		if index := s.size.Index(result.Range.First); isHeaderOutage(result) {
-			// Unlike a bucket, the file belongs to no other snapshot.
-			s.retries.failedStarts[index], s.starts[index] = true, &badStart{until: now.Add(badStartTimeout), span: 1}
-		} else {
-			s.markBadStart(now, index)
-		}
-		if result.File != nil && result.File.HasAnswer(protocol.AnswerTransient) {
-			s.recordCloneInput(l) // Earlier starts may meet the same outage without ever reaching a block.
-		}
+		s.applySnapshotFailure(now, &failure{*result, l})
 	case result.Outcome != protocol.OutcomeDone:
-		s.addBlock(now, l, result)
+		s.addBlock(now, &failure{*result, l})
 	}
 	return nil
 }

@@ -34,8 +34,13 @@ func (s *Scheduler) assignFollowers(now time.Time) {
 	if len(current)+overdueCount > 0 && now.Before(s.followRetryTime) {
 		return
 	}
+	if s.isStartProbed(index) {
+		return
+	}
 	for blocked, block := range s.blocks {
-		if blocked >= index && now.Before(block.retryTime) {
+		// The network may have the ledgers that a chunk lacks.
+		stopsFollower := block.followerNext != 0 || block.Cause != protocol.OutcomeNoGoodCopy
+		if blocked >= index && stopsFollower && now.Before(block.retryTime) {
 			return
 		}
 	}
@@ -161,7 +166,7 @@ func (s *Scheduler) chooseTipWorker(now time.Time, index int) *worker {
 	before := s.size.Range(index).First - 1
 	return slices.MinFunc(free, func(a, b *worker) int {
 		return cmp.Or(
-			s.compareFailures(newReplayTask(index), a, b), a.replacementTime.Compare(b.replacementTime), compareBools(a.exitsWhenIdle, b.exitsWhenIdle),
+			compareHealth(now, a, b), a.replacementTime.Compare(b.replacementTime), compareBools(a.exitsWhenIdle, b.exitsWhenIdle),
 			compareBools(a.retainedLedger != before, b.retainedLedger != before), len(a.leases)-len(b.leases),
 			cmp.Compare(b.cachedLedger, a.cachedLedger), // the latest cached snapshot shares the most buckets with the tip
 		)

@@ -30,13 +30,14 @@ type fakeLease struct {
 	protocol.LeaseProgress
 	retryCheckpoint chain.Sequence
 	mayBeShallow    bool
+	probe           *protocol.Part
 	anchors         []chain.Anchor
 	readyTime       time.Time
 	failureTime     time.Time // when its wait for harness.transientFile ends
 }
 
 type fakeWorker struct {
-	leases         []*fakeLease
+	leases, probes []*fakeLease
 	ledgersPerStep chain.Sequence
 	retainedLedger chain.Sequence
 	needsHello     bool
@@ -51,7 +52,10 @@ type fakeWorker struct {
 	// badInput and badHeaders hold the checkpoints whose files only this worker cannot fetch.
 	badInput, badHeaders map[chain.Sequence]bool
 	// hasOutage makes its leases fail as after a transient timeout, at the first header file that they request.
-	hasOutage bool
+	hasOutage      bool
+	lacksSnapshots bool
+	// probeDelay is how long its probes receive nothing.
+	probeDelay time.Duration
 }
 
 // harness runs a Scheduler against workers that replay at a fixed rate.
@@ -64,6 +68,7 @@ type harness struct {
 	covered map[int]chain.Sequence
 	// replayCount is the number of ledgers replayed, repeats included.
 	replayCount      int
+	probeCount       int
 	badInput         map[chain.Sequence]bool // by checkpoint
 	badHeaders       map[chain.Sequence]bool // by checkpoint
 	isBadStart       func(first chain.Sequence) bool
@@ -71,6 +76,10 @@ type harness struct {
 	wholeCheckpoints bool
 	remoteLevel      int
 	losesUploads     bool // the stores acknowledge uploads and never report them
+	// rejectsContent makes each failure one that only a replay shows.
+	rejectsContent bool
+	// passesProbes makes probes succeed at files at which other leases fail.
+	passesProbes bool
 	// transientFile makes each lease that needs it wait for testTransientTimeout, and then fail.
 	transientFile archive.File
 	// outageCategory makes each load of a snapshot wait for testTransientTimeout, and then fail at a file of that category.
@@ -104,6 +113,7 @@ func newHarness(target chain.Sequence, workerCount int, trusted ...chain.Sequenc
 // failOver replaces the scheduler by one that knows only the stores' segments.
 func (h *harness) failOver() {
 	h.Scheduler = New(Config{WholeCheckpoints: h.wholeCheckpoints, RemoteLevel: h.remoteLevel, SegmentSize: testSize, FirstLeaseID: protocol.LeaseID(h.now.UnixMilli() << 16), ExpectedWorkers: len(h.workers), Anchors: h.anchors})
+	h.SetTransientTimeout(testTransientTimeout)
 	for index, covered := range h.covered {
 		h.SetCoverage(index, covered, covered == testSize.Range(index).Last)
 	}
@@ -148,16 +158,20 @@ func (h *harness) step() {
 		if w.needsHello {
 			report.Hello, w.needsHello = &protocol.Hello{}, false
 		}
-		w.leases = slices.DeleteFunc(w.leases, func(l *fakeLease) bool {
+		advance := func(l *fakeLease) bool {
 			result := h.advanceLease(w, l)
 			if result == nil {
 				report.Leases = append(report.Leases, l.LeaseProgress)
 				return false
 			}
 			result.LeaseProgress = l.LeaseProgress
+			if h.rejectsContent {
+				result.Part = nil
+			}
 			report.Results = append(report.Results, *result)
 			return true
-		})
+		}
+		w.leases, w.probes = slices.DeleteFunc(w.leases, advance), slices.DeleteFunc(w.probes, advance)
 		report.RetainedLedger, report.Mirrors = w.retainedLedger, []protocol.MirrorStats{{BytesFetched: w.fetchedBytes}}
 		if err := h.ApplyReport(h.now, name, report); err != nil {
 			panic(err)
@@ -168,27 +182,74 @@ func (h *harness) step() {
 		index := slices.IndexFunc(w.leases, func(l *fakeLease) bool { return l.ID == message.ID })
 		switch {
 		case w.isSilent:
+		case action.Cancel && index < 0:
+			w.probes = slices.DeleteFunc(w.probes, func(l *fakeLease) bool { return l.ID == message.ID })
 		case action.Cancel:
 			w.leases = slices.Delete(w.leases, index, index+1)
 		case index >= 0:
 			w.leases[index].Kind, w.leases[index].Range.Last = message.Kind, message.Range.Last
 		default:
 			before := message.Range.First - 1
-			l := &fakeLease{retryCheckpoint: message.RetryCheckpoint, mayBeShallow: message.MayBeShallow, anchors: message.Anchors, readyTime: h.now.Add(h.loadTime)}
+			l := &fakeLease{probe: message.Probe, retryCheckpoint: message.RetryCheckpoint, mayBeShallow: message.MayBeShallow, anchors: message.Anchors, readyTime: h.now.Add(h.loadTime)}
 			l.LeaseProgress = protocol.LeaseProgress{ID: message.ID, Kind: message.Kind, Range: message.Range, Replayed: before, Uploaded: before}
 			l.Loading = before == 0 || before != w.retainedLedger
-			w.leases, w.retainedLedger = append(w.leases, l), 0
+			if message.Kind == protocol.LeaseProbe {
+				w.probes = append(w.probes, l)
+				h.probeCount++
+			} else {
+				w.leases, w.retainedLedger = append(w.leases, l), 0
+			}
 		}
 	}
 }
 
+var partKinds = map[archive.Category]protocol.PartKind{
+	archive.CategoryLedger: protocol.PartHeaders, archive.CategoryTransactions: protocol.PartContent, archive.CategoryHistory: protocol.PartState,
+}
+
+func newFailure(category archive.Category, ledger chain.Sequence, answer protocol.AnswerKind) *protocol.LeaseResult {
+	path := archive.GetCheckpointPath(category, ledger.Checkpoint())
+	return &protocol.LeaseResult{
+		Outcome: protocol.OutcomeNoGoodCopy, Message: "no good copy of " + path,
+		File: &protocol.FileFailure{Path: path, Range: ledger.CheckpointRange(), Answers: []protocol.MirrorAnswer{{Kind: answer}}},
+		Part: &protocol.Part{Kind: partKinds[category], Anchor: chain.Anchor{Ledger: ledger, Hash: computeTestHash(ledger)}},
+	}
+}
+
 func newFileFailure(checkpoint chain.Sequence) *protocol.LeaseResult {
-	return &protocol.LeaseResult{Outcome: protocol.OutcomeNoGoodCopy, File: &protocol.FileFailure{Range: checkpoint.CheckpointRange()}}
+	return newFailure(archive.CategoryTransactions, checkpoint, protocol.AnswerMissing)
+}
+
+// runProbe reads the headers of the probed part, and then the part itself.
+func (h *harness) runProbe(w *fakeWorker, l *fakeLease) *protocol.LeaseResult {
+	if w.isHung || h.now.Before(l.readyTime.Add(w.probeDelay-h.loadTime)) {
+		return nil
+	}
+	ledger := l.probe.Anchor.Ledger
+	checkpoint := ledger.Checkpoint()
+	isMissing := map[archive.Category]bool{
+		archive.CategoryLedger:       h.badHeaders[checkpoint] || w.badHeaders[checkpoint],
+		archive.CategoryTransactions: h.badInput[checkpoint] || w.badInput[checkpoint],
+		archive.CategoryHistory:      h.isBadStart(ledger+1) || w.lacksSnapshots,
+	}
+	for _, category := range []archive.Category{archive.CategoryLedger, archive.CategoryTransactions, archive.CategoryHistory} {
+		switch {
+		case category != archive.CategoryLedger && partKinds[category] != l.probe.Kind:
+		case w.hasOutage || h.outageCategory == category || h.transientFile == (archive.File{Category: category, Checkpoint: checkpoint}):
+			return newFailure(category, ledger, protocol.AnswerTransient)
+		case isMissing[category] && !h.passesProbes:
+			return newFailure(category, ledger, protocol.AnswerMissing)
+		}
+	}
+	return &protocol.LeaseResult{Outcome: protocol.OutcomeDone}
 }
 
 func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResult {
 	if w.ledgersPerStep == 0 || w.lacksNetwork && l.Kind.IsOpenEnded() {
 		return nil
+	}
+	if l.Kind == protocol.LeaseProbe {
+		return h.runProbe(w, l)
 	}
 	if w.hasOutage {
 		return waitForFirstHeaderFile(h.now, l)
@@ -197,9 +258,8 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		if h.now.Sub(l.readyTime) < testTransientTimeout {
 			return nil
 		}
-		result := newFileFailure(l.Range.First - 1)
-		result.Outcome, result.File.Path = protocol.OutcomeBadSnapshot, archive.GetCheckpointPath(h.outageCategory, l.Range.First-1)
-		result.File.Answers = []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}
+		result := newFailure(h.outageCategory, l.Range.First-1, protocol.AnswerTransient)
+		result.Outcome = protocol.OutcomeBadSnapshot
 		return result
 	}
 	if !l.failureTime.IsZero() {
@@ -224,8 +284,13 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		return h.walkHeaders(l, w.badHeaders)
 	case (h.badInput[l.retryCheckpoint] || w.badInput[l.retryCheckpoint]) && l.retryCheckpoint >= l.Range.First:
 		return newFileFailure(l.retryCheckpoint)
-	case l.Loading && l.Range.First > 1 && (h.isBadStart(l.Range.First) || w.badHeaders[l.Range.First-1]):
-		return &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot}
+	case l.Loading && l.Range.First > 1 && (h.isBadStart(l.Range.First) || w.lacksSnapshots || w.badHeaders[l.Range.First-1]):
+		result := newFailure(archive.CategoryHistory, l.Range.First-1, protocol.AnswerMissing)
+		if w.badHeaders[l.Range.First-1] {
+			result = newFailure(archive.CategoryLedger, l.Range.First-1, protocol.AnswerMissing)
+		}
+		result.Outcome = protocol.OutcomeBadSnapshot
+		return result
 	case l.Loading && h.now.Before(l.readyTime):
 		return nil
 	}
@@ -276,7 +341,7 @@ func (h *harness) walkHeaders(l *fakeLease, badHeaders map[chain.Sequence]bool) 
 	result, walk := &protocol.LeaseResult{Outcome: protocol.OutcomeDone}, &protocol.WalkResult{First: l.Range.Last + 1}
 	for last := l.Range.Last; last >= l.Range.First; last = walk.First - 1 {
 		if h.badHeaders[last.Checkpoint()] || badHeaders[last.Checkpoint()] || h.transientFile == (archive.File{Category: archive.CategoryLedger, Checkpoint: last}) {
-			result = newFileFailure(last)
+			result = newFailure(archive.CategoryLedger, last, protocol.AnswerMissing)
 			break
 		}
 		walk.First = last.CheckpointRange().First
@@ -305,7 +370,7 @@ func (h *harness) waitForTransientFile(l *fakeLease) *protocol.LeaseResult {
 	if h.now.Before(l.failureTime) {
 		return nil
 	}
-	result := newFileFailure(h.transientFile.Checkpoint)
+	result := newFailure(h.transientFile.Category, h.transientFile.Checkpoint, protocol.AnswerTransient)
 	switch {
 	case l.Kind == protocol.LeaseWalk:
 		result = h.walkHeaders(l, nil)
@@ -315,7 +380,7 @@ func (h *harness) waitForTransientFile(l *fakeLease) *protocol.LeaseResult {
 		l.Uploaded, h.covered[testSize.Index(l.Replayed)] = l.Replayed, l.Replayed
 		h.SetCoverage(testSize.Index(l.Replayed), l.Replayed, false)
 	}
-	result.File.Path, result.File.Answers = h.transientFile.Path(), []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}
+	result.File.Answers = []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}
 	return result
 }
 
@@ -324,14 +389,13 @@ func waitForFirstHeaderFile(now time.Time, l *fakeLease) *protocol.LeaseResult {
 	if now.Sub(l.readyTime) < testTransientTimeout {
 		return nil
 	}
-	result := newFileFailure((l.Replayed + 1).Checkpoint())
 	if l.retryCheckpoint >= l.Range.First {
-		result = newFileFailure(l.retryCheckpoint)
-	} else if l.Loading && l.Range.First > 1 {
-		result = newFileFailure(l.Range.First - 1)
-		result.Outcome = protocol.OutcomeBadSnapshot
+		return newFailure(archive.CategoryLedger, l.retryCheckpoint, protocol.AnswerTransient)
 	}
-	result.File.Path = archive.GetCheckpointPath(archive.CategoryLedger, result.File.Range.Last)
-	result.File.Answers = []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}
+	if !l.Loading || l.Range.First == 1 {
+		return newFailure(archive.CategoryLedger, (l.Replayed + 1).Checkpoint(), protocol.AnswerTransient)
+	}
+	result := newFailure(archive.CategoryLedger, l.Range.First-1, protocol.AnswerTransient)
+	result.Outcome = protocol.OutcomeBadSnapshot
 	return result
 }

@@ -18,10 +18,6 @@ type lease struct {
 	worker *worker
 	// isRetry is true if the lease only tries a blocked range again.
 	isRetry bool
-	// isUrgent is true for a retry that the watermark waits for.
-	isUrgent bool
-	// failedWorker is the other worker whose failure directly preceded this retry, or nil.
-	failedWorker *worker
 	// loadsSnapshot is true if the load time says how long snapshots take.
 	loadsSnapshot bool
 	// verifiedCheckpoint is the Scheduler's at the start of the lease, or 0 for an adopted one.
@@ -83,9 +79,14 @@ func (w *worker) addLease(now time.Time, progress protocol.LeaseProgress) *lease
 	return l
 }
 
+func (s *Scheduler) newLeaseID() protocol.LeaseID {
+	s.lastLeaseID++
+	return s.lastLeaseID
+}
+
 func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease) *lease {
 	s.counters.Leases++
-	message.ID = s.config.FirstLeaseID + protocol.LeaseID(s.counters.Leases)
+	message.ID = s.newLeaseID()
 	if message.Kind == protocol.LeaseReplay {
 		message.Anchors = s.config.Anchors.List(message.Range)
 	}
@@ -193,7 +194,6 @@ func (s *Scheduler) expireState(now time.Time) {
 	s.expireBlocks(now)
 	s.advanceRetries(now)
 	s.advanceOutdatedRetries(now)
-	s.updateConfirmations(now)
 }
 
 // isReported reports whether the stores hold everything that the lease of h uploaded.
@@ -227,7 +227,6 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 		newLast := min(last, nextIndex-1)
 		if stalled {
 			newLast = min(last, stop) // it keeps the range that its copy also replays
-			s.recordFailure(now, newReplayTask(s.size.Index(l.Uploaded+1)), l.worker)
 		}
 		for newLast >= current && !s.isNeeded(newLast) {
 			newLast--

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -12,7 +13,7 @@ func TestChooseWorkerPrefersTheNearestCachedSnapshot(t *testing.T) {
 	follower := &worker{cachedLedger: 25_599, leases: []*lease{{}}}
 	idle := []*worker{{cachedLedger: 255}, {cachedLedger: 30_719}, {cachedLedger: 900_095}, follower}
 	for index, expected := range map[int]int{2: 0, 100: 1, 3000: 2} {
-		if actual := s.chooseWorker(idle, index); actual != expected {
+		if actual := s.chooseWorker(time.Time{}, idle, index); actual != expected {
 			t.Errorf("range %d: expected worker %d, actual %d", index, expected, actual)
 		}
 	}

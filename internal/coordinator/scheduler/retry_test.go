@@ -13,6 +13,8 @@ import (
 
 func (h *harness) hasBlock() bool { return len(h.ListBlocks()) > 0 }
 
+func (h *harness) hasProblem() bool { return len(h.ListProblems()) > 0 }
+
 func requireBlock(t *testing.T, h *harness, timeout time.Duration) {
 	t.Helper()
 	if h.runUntil(timeout, h.hasBlock) < 0 {
@@ -107,12 +109,12 @@ func requireRetryResumesBesideCopy(t *testing.T, hasFetchedFile bool) {
 	h.workers["worker-01"].isHung = true
 	h.runFor(time.Second, 0)
 	h.addWorker("worker-02")
-	h.workers["worker-02"].hasOutage = true
-	if h.runUntil(time.Minute, func() bool { return len(h.workers["worker-02"].leases) > 0 }) < 0 {
-		t.Fatalf("expected a copy of the retry, actual %+v", h.ListWorkers())
+	h.workers["worker-02"].hasOutage, h.workers["worker-02"].probeDelay = true, time.Minute
+	if h.runUntil(time.Minute, func() bool { return len(h.workers["worker-02"].probes) > 0 && len(h.workers["worker-01"].leases) > 0 }) < 0 {
+		t.Fatalf("expected a retry and a probe, actual %+v", h.ListWorkers())
 	}
 	if hasFetchedFile {
-		h.workers["worker-02"].leases[0].Activity++
+		h.workers["worker-02"].probes[0].Activity++
 	}
 	h.workers["worker-01"].isHung, h.workers["worker-01"].leases[0].readyTime = false, h.now.Add(time.Second)
 	requireSynced(t, h, 2*time.Second)
@@ -171,19 +173,14 @@ func TestOutageAtTheStartOfAChunkEndsSoonAfterTheRepair(t *testing.T) {
 			t.Run(fmt.Sprintf("%d workers, %v", workerCount, duration), func(t *testing.T) {
 				h := newHarness(409_599, workerCount)
 				requireSynced(t, h, time.Hour)
-				setOutage := func(hasOutage bool) {
-					for _, w := range h.workers {
-						w.hasOutage = hasOutage
-					}
-				}
-				setOutage(true)
+				h.setOutage(true)
 				h.loseSegments(1500, 1599)
 				requireBlock(t, h, testTransientTimeout+4*stallTimeout)
 				if block := h.ListBlocks()[0]; block.Cause != protocol.OutcomeNoGoodCopy {
 					t.Errorf("cause: expected %s, actual %s", protocol.OutcomeNoGoodCopy, block.Cause)
 				}
 				h.runFor(duration, 0)
-				setOutage(false)
+				h.setOutage(false)
 				watermark := h.getWatermark()
 				if h.runUntil(2*trust.RetryInterval, func() bool { return h.getWatermark() > watermark }) < 0 {
 					t.Fatalf("expected a watermark above %d, actual %+v and %+v", watermark, h.ListBlocks(), h.ListWorkers())
@@ -256,7 +253,8 @@ func TestChangeOfSourcesRetriesAnEngineFailureAtOnce(t *testing.T) {
 	h.badInput[575] = true
 	requireBlock(t, h, time.Minute)
 	h.runFor(time.Second, 0)
-	h.addBlock(h.now, &lease{worker: h.Scheduler.workers[0]}, &protocol.LeaseResult{Outcome: protocol.OutcomeUnsupported, LeaseProgress: protocol.LeaseProgress{Uploaded: 511}})
+	result := protocol.LeaseResult{Outcome: protocol.OutcomeUnsupported, LeaseProgress: protocol.LeaseProgress{Uploaded: 511}}
+	h.addBlock(h.now, &failure{result, &lease{worker: h.Scheduler.workers[0]}})
 	clear(h.badInput)
 	h.RetryBlocks(h.now)
 	requireSynced(t, h, trust.RetryInterval)
@@ -320,27 +318,6 @@ func TestFailureWithOutdatedCloneInputIsRetriedOnce(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-// The leader identifies a problem whose text changes by its time.
-func TestWorkerThatKeepsFailingIsOneProblem(t *testing.T) {
-	h := newHarness(4095, 1, 63)
-	failing, now := &worker{name: "failing"}, time.Unix(1000, 0)
-	h.Scheduler.workers = append(h.Scheduler.workers, failing)
-	refuteFailure := func(delay time.Duration) []protocol.Problem {
-		now = now.Add(delay)
-		h.recordOutcome(now, &lease{worker: failing}, &protocol.LeaseResult{Message: now.String()})
-		h.recordOutcome(now, &lease{worker: &worker{}, failedWorker: failing}, &protocol.LeaseResult{Outcome: protocol.OutcomeDone})
-		return h.ListProblems(now)
-	}
-	refuteFailure(0)
-	first, second := refuteFailure(time.Second), refuteFailure(time.Second)
-	if len(first) != 1 || len(second) != 1 || !first[0].Time.Equal(second[0].Time) || first[0].Message == second[0].Message {
-		t.Fatalf("expected one time and the latest message, actual %+v and %+v", first, second)
-	}
-	if later := refuteFailure(3 * maxFaultBackoff); len(later) != 1 || !later[0].Time.Equal(now) {
-		t.Fatalf("expected a new problem at %v after the first has ended, actual %+v", now, later)
 	}
 }
 
@@ -461,7 +438,6 @@ func TestBlockIsProvisionalOnceASourceHasTheFailedCommittedCheckpoint(t *testing
 	}
 }
 
-// See journal/bugs/outages-blame-healthy-worker.md.
 func TestRetryThatOutlastsAnOutageBlamesNoWorker(t *testing.T) {
 	h := newHarness(40_000_063, 2)
 	h.runFor(10*time.Second, 0)
@@ -476,9 +452,8 @@ func TestRetryThatOutlastsAnOutageBlamesNoWorker(t *testing.T) {
 		for _, w := range h.workers {
 			w.hasOutage = false
 		}
-		if h.runUntil(5*time.Second, func() bool { return len(h.ListProblems(h.now)) > 0 }) >= 0 {
-			t.Skipf("expected failure: %s", h.ListProblems(h.now)[0].Message)
+		if h.runUntil(5*time.Second, h.hasProblem) >= 0 {
+			t.Fatalf("expected no problem, actual %+v", h.ListProblems())
 		}
 	}
-	t.Fatal("no worker was blamed; remove this expected failure and the known issue")
 }

@@ -69,11 +69,12 @@ type worker struct {
 	segmentTiming  segmentTiming
 	failureCount   int       // consecutive local errors
 	retryTime      time.Time // end of its backoff
-	// refutedCount is the number of its failures, since it last finished a lease, at which another worker succeeded at once.
-	refutedCount    int
-	faultTime       time.Time // when isFaulty last became true
-	lastFailure     string
-	lastFailureTime time.Time
+	failureTime    time.Time // of its latest failed lease or probe
+	fault          fault
+	// isSuspected is true during a round that its own failure has caused. It gets no lease meanwhile.
+	isSuspected bool
+	// passedPart is what its latest successful probe has read.
+	passedPart protocol.Part
 	// replacementTime is when its follow lease last failed or was replaced after a stall.
 	replacementTime time.Time
 }
@@ -103,7 +104,17 @@ type Scheduler struct {
 	orphans []hold // ranges of lost leases; until is when a busy worker takes them
 	blocks  map[int]*Block
 	starts  map[int]*badStart
-	retries retryState
+	// walkBlock is the lowest block of the header walk, or nil.
+	walkBlock *Block
+	rounds    []*round
+	// failedStarts holds the aligned ranges whose own snapshot has failed, until they are committed.
+	failedStarts map[int]bool
+	// rejectionCounts holds how often the segment of an aligned range was deleted as wrong.
+	rejectionCounts map[int]int
+	retryQueue      trust.RetryQueue
+	// isSourceRepaired is true from the end of a block until the others are due.
+	isSourceRepaired bool
+	transientTimeout time.Duration
 
 	followStart        int // first index that the followers own; beyond all segments without any
 	isNetworkDown      bool
@@ -117,12 +128,15 @@ type Scheduler struct {
 	// activityTime is when a lease last showed progress, apart from retries and followers.
 	activityTime time.Time
 
-	startTime  time.Time // of the first Schedule
-	workRate   float64   // operations a second of one worker, smoothed
-	loads      loadAverage
-	counters   Counters
-	lostLeases []protocol.LostLease
-	actions    []Action
+	startTime    time.Time // of the first Schedule
+	workRate     float64   // operations a second of one worker, smoothed
+	loads        loadAverage
+	counters     Counters
+	lostLeases   []protocol.LostLease
+	badSnapshots []protocol.LeaseResult
+	actions      []Action
+	// lastLeaseID is that of the latest lease or probe.
+	lastLeaseID protocol.LeaseID
 }
 
 // Counters counts events since the Scheduler was created.
@@ -133,14 +147,16 @@ type Counters struct {
 // New returns a Scheduler without workers in which no segment is committed.
 func New(config Config) *Scheduler {
 	return &Scheduler{
-		config:   config,
-		size:     config.SegmentSize,
-		walker:   trust.NewWalker(config.Anchors),
-		blocks:   map[int]*Block{},
-		starts:   map[int]*badStart{},
-		retries:  newRetryState(),
-		workRate: initialWorkRate,
-		loads:    loadAverage{seconds: initialLoadSeconds, sizeBytes: loadOverheadBytes},
+		config:          config,
+		size:            config.SegmentSize,
+		walker:          trust.NewWalker(config.Anchors),
+		blocks:          map[int]*Block{},
+		starts:          map[int]*badStart{},
+		failedStarts:    map[int]bool{},
+		rejectionCounts: map[int]int{},
+		lastLeaseID:     config.FirstLeaseID,
+		workRate:        initialWorkRate,
+		loads:           loadAverage{seconds: initialLoadSeconds, sizeBytes: loadOverheadBytes},
 	}
 }
 
@@ -182,6 +198,9 @@ func (s *Scheduler) SetVerifiedCheckpoint(checkpoint chain.Sequence) {
 	s.verifiedCheckpoint = checkpoint
 }
 
+// SetTransientTimeout sets how long a file may fail without a definite answer before it blocks replay.
+func (s *Scheduler) SetTransientTimeout(timeout time.Duration) { s.transientTimeout = timeout }
+
 // HoldThrough keeps the aligned ranges that end at or below ledger from being
 // replayed, because a store that has not reported may hold them.
 func (s *Scheduler) HoldThrough(ledger chain.Sequence) { s.heldThrough = ledger }
@@ -211,8 +230,13 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 	if s.isNetworkBehind() || s.isFollowingStopped {
 		s.followStart = len(s.segments)
 	}
-	if !s.isSuspended && !s.assignWalks(now) && !s.isCloning {
-		s.assignChunks(now)
+	if !s.isSuspended {
+		s.endRounds(now)
+		s.probeLowestBlocks(now)
+		if !s.assignWalks(now) && !s.isCloning {
+			s.assignChunks(now)
+		}
+		s.probeFaultyWorkers(now)
 	}
 	s.markStragglers(now)
 	actions := s.actions
@@ -253,7 +277,18 @@ func (s *Scheduler) findWorker(name string) (int, bool) {
 }
 
 func (w *worker) isAvailable(now time.Time) bool {
-	return w.connected && !w.leaving && !now.Before(w.retryTime)
+	return w.connected && !w.leaving && !w.isSuspected && !now.Before(w.retryTime)
+}
+
+// listActiveWorkers returns the workers that can be given a probe. Some may be in a backoff.
+func (s *Scheduler) listActiveWorkers() []*worker {
+	return slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool { return !w.connected || w.leaving })
+}
+
+// compareHealth orders a worker after the others if it has a stalled lease, local errors or a fault.
+func compareHealth(now time.Time, a, b *worker) int {
+	isStalled := func(l *lease) bool { return l.isStalled(now) }
+	return cmp.Or(a.fault.roundCount-b.fault.roundCount, a.failureCount-b.failureCount, a.countLeases(isStalled)-b.countLeases(isStalled))
 }
 
 // countChunks returns the number of the worker's leases that do not follow the tip.
@@ -272,10 +307,10 @@ func (w *worker) countLeases(matches func(*lease) bool) (count int) {
 
 // countFreeSlots returns how many more chunks the cores of w can run. A follower that loads its
 // snapshot takes a slot if others can do the work, since the node is not synced without it.
-// An urgent retry that only waits takes none, since each worker may have a copy of it.
+// A retry of the lowest block that only waits takes none, since each worker may have a copy of it.
 func (s *Scheduler) countFreeSlots(now time.Time, w *worker) int {
 	return w.slotCount - w.countLeases(func(l *lease) bool {
-		if l.isUrgent && now.Sub(l.activityTime) > stallTimeout {
+		if l.isRetry && now.Sub(l.activityTime) > stallTimeout && s.size.Index(l.Range.Last) == s.findLowestBlock() {
 			return false
 		}
 		return !l.Kind.IsOpenEnded() || l.Loading && !l.isStalled(now) && len(s.workers) > followerCount && s.estimate.getSnapshotSize(l.Range.First).sizeBytes > loadOverheadBytes

@@ -242,7 +242,7 @@ func TestBlockHasTheCheckpointThatWasVerifiedBeforeItsAttempt(t *testing.T) {
 	h := newHarness(1023, 1)
 	h.badInput[959] = true
 	h.SetVerifiedCheckpoint(895)
-	h.runUntil(time.Minute, func() bool { return h.replayCount > 0 })
+	h.runUntil(time.Minute, func() bool { return h.probeCount > 0 })
 	h.SetVerifiedCheckpoint(1023)
 	h.runUntil(time.Minute, func() bool { return len(h.ListBlocks()) > 0 })
 	for _, expected := range []chain.Sequence{895, 1023} {

@@ -41,7 +41,10 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 	if s.isWaitingForOutage(now) {
 		return false
 	}
-	if slices.ContainsFunc(s.listLowestFailures(), s.isUnconfirmed) {
+	if slices.ContainsFunc(s.listLowestBlocks(), func(block *Block) bool { return !block.isConfirmed }) {
+		return true
+	}
+	if slices.ContainsFunc(s.rounds, func(r *round) bool { return r.snapshot != nil && !r.snapshot.lease.isRetry }) {
 		return true
 	}
 	failures, last := s.walker.ListFailures(), chain.Sequence(math.MaxUint32)

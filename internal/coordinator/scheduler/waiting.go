@@ -34,9 +34,10 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 	for _, h := range s.holds {
 		markTaken(h.first, h.last)
 	}
-	lowest := s.findLowestBlock()
+	urgent := s.findUrgentRetry()
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
-		if !l.isStalled(now) || l.isRetry && s.blocks[s.size.Index(l.Range.Last)] != nil && s.size.Index(l.Range.Last) != lowest {
+		block := s.blocks[s.size.Index(l.Range.Last)]
+		if !l.isStalled(now) || l.isRetry && block != nil && block != urgent {
 			markTaken(s.size.Index(l.settled+1), s.size.Index(l.Range.Last))
 		}
 	}
@@ -63,7 +64,7 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 			extendable = false
 			if s.segments[index].covered < block.Boundary && now.Sub(block.Since) > reportGrace {
 				delete(s.blocks, index) // the ledgers before it were lost; an ordinary lease uploads them again
-			} else if !now.Before(block.retryTime) || index == lowest && s.isUnconfirmed(newReplayTask(index)) {
+			} else if !now.Before(block.retryTime) {
 				runs = append(runs, run{first: index, last: index, retryCheckpoint: block.checkpoint})
 			}
 			continue

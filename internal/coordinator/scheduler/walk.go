@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,13 +14,12 @@ import (
 // make progress on more than a tenth of the chain: chunks cut from the anchored
 // rest would be too small to repay their snapshots.
 func (s *Scheduler) assignWalks(now time.Time) bool {
-	s.retryLowestWalk(now)
 	var running []chain.Range
 	failures := s.walker.ListFailures()
 	for l := range s.iterateLeases(protocol.LeaseWalk) {
 		isCopy := slices.ContainsFunc(running, func(other chain.Range) bool { return other.Last == l.Range.Last })
 		switch {
-		case !l.isStalled(now), isRetryWalk(l, failures) && (l.isUrgent || !isCopy):
+		case !l.isStalled(now), isRetryWalk(l, failures) && !isCopy:
 			running = append(running, l.Range)
 		case slices.ContainsFunc(failures, func(failure *trust.FailedWalk) bool { return l.Range.Contains(failure.File.Range.First) }),
 			s.config.Anchors.GetAnchoredThrough(chain.Range{First: l.Range.First, Last: l.Range.Last.Checkpoint()}) >= l.Range.Last:
@@ -30,8 +30,7 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 	if len(idle) > 0 && s.lacksLedgers() {
 		workerCount := s.countSlots() + s.countJoiningSlots(now)
 		for _, walk := range s.walker.PlanWalks(now, s.findWalkFloor(), running, workerCount, len(idle)) {
-			planned := task{protocol.LeaseWalk, walk.Range.Last.CheckpointIndex()}
-			index := slices.Index(idle, slices.MinFunc(idle, func(a, b *worker) int { return s.compareFailures(planned, a, b) }))
+			index := slices.Index(idle, slices.MinFunc(idle, func(a, b *worker) int { return compareHealth(now, a, b) }))
 			s.startWalk(now, idle[index], walk)
 			idle = slices.Delete(idle, index, index+1)
 			running = append(running, walk.Range)
@@ -58,6 +57,53 @@ func (s *Scheduler) startWalk(now time.Time, w *worker, walk trust.Walk) *lease 
 // isRetryWalk reports whether the walk l begins with a file among failures.
 func isRetryWalk(l *lease, failures []*trust.FailedWalk) bool {
 	return slices.ContainsFunc(failures, func(failure *trust.FailedWalk) bool { return failure.File.Range.Contains(l.Range.Last) })
+}
+
+// listWalkFailures returns the header files without a good copy on which the watermark can depend. Followers need no anchors.
+func (s *Scheduler) listWalkFailures() []*trust.FailedWalk {
+	return slices.DeleteFunc(s.walker.ListFailures(), func(failure *trust.FailedWalk) bool {
+		return !s.lacksLedgers() || s.followStart <= s.firstNeeded && s.segments[s.firstNeeded].covered >= failure.File.Range.Last
+	})
+}
+
+// updateWalkBlock keeps walkBlock at the lowest of listWalkFailures. reporter is the worker whose walk has just ended, or nil.
+func (s *Scheduler) updateWalkBlock(reporter *worker) {
+	failures := s.listWalkFailures()
+	if len(failures) == 0 {
+		s.walkBlock = nil
+		return
+	}
+	lowest := failures[0]
+	if s.walkBlock != nil && s.walkBlock.walk.Anchor == lowest.Anchor && (s.walkBlock.part != nil || s.walkBlock.walk == lowest) {
+		return
+	}
+	result := protocol.LeaseResult{Outcome: protocol.OutcomeNoGoodCopy, Message: lowest.Message, File: lowest.File}
+	result.Part = &protocol.Part{Kind: protocol.PartHeaders, Anchor: lowest.Anchor}
+	s.walkBlock = newBlock(lowest.Since, &failure{result, &lease{worker: cmp.Or(reporter, new(worker))}})
+	s.walkBlock.walk, s.walkBlock.isConfirmed = lowest, s.walkBlock.part == nil
+}
+
+// listWalkBlocks returns a block for each of listWalkFailures.
+func (s *Scheduler) listWalkBlocks() (blocks []Block) {
+	for _, failure := range s.listWalkFailures() {
+		block := Block{Cause: protocol.OutcomeNoGoodCopy, Message: failure.Message, File: failure.File, Since: failure.Since, walk: failure}
+		if s.walkBlock != nil && s.walkBlock.walk.Anchor == failure.Anchor {
+			block = *s.walkBlock
+		}
+		block.Boundary = s.findAnchoredBoundary(failure.File.Range.First - 1)
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+// findAnchoredBoundary returns the highest ledger up to last that can be replayed. Below a bad header file, that is the next trusted hash.
+func (s *Scheduler) findAnchoredBoundary(last chain.Sequence) chain.Sequence {
+	for index := min(s.size.Index(last), len(s.segments)-1); index >= 0; index-- {
+		if anchored := s.getAnchored(index); anchored >= s.size.Range(index).First {
+			return min(last, anchored)
+		}
+	}
+	return 0
 }
 
 // lacksLedgers reports whether the stores lack a full segment, or a ledger up to the highest anchor.

@@ -160,17 +160,21 @@ func (b *Backup) ReadFile(ctx context.Context, file archive.File) (content []byt
 // readSegment is a segmentFinder.
 func (b *Backup) readSegment(ctx context.Context, ledger chain.Sequence, read func(*segment.Reader) error) error {
 	return b.useManifest(ctx, func(manifest *Manifest) error {
-		size := manifest.Identity.SegmentSize
-		stored := size.Range(size.Index(ledger))
-		if index := slices.IndexFunc(manifest.ShortSegments, func(short chain.Range) bool { return short.Contains(ledger) }); index >= 0 {
-			stored = manifest.ShortSegments[index]
-		}
+		stored := manifest.findSegment(ledger)
 		open := func(offset int64) (io.ReadCloser, int64, error) { return b.Get(ctx, GetSegmentKey(stored), offset) }
-		return readSegmentObject(open, func(source *segment.Reader) error {
+		return NameSegment(b, ledger, readSegmentObject(open, func(source *segment.Reader) error {
 			if held := source.Info().Receipt.Range; !held.Contains(ledger) {
-				return newWrongDataError("%s holds ledgers %s", GetSegmentKey(stored), held)
+				return newWrongDataError("it holds ledgers %s", held)
 			}
 			return read(source)
-		})
+		}))
 	})
+}
+
+// findSegment returns the range of the segment in which a backup keeps ledger.
+func (m *Manifest) findSegment(ledger chain.Sequence) chain.Range {
+	if index := slices.IndexFunc(m.ShortSegments, func(short chain.Range) bool { return short.Contains(ledger) }); index >= 0 {
+		return m.ShortSegments[index]
+	}
+	return m.Identity.SegmentSize.Range(m.Identity.SegmentSize.Index(ledger))
 }

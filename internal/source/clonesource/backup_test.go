@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -72,6 +73,28 @@ func TestShortSegmentsAreReadOnceAndMayBeReplacedMeanwhile(t *testing.T) {
 	defer segments.Close()
 	if len(segments) != 1 || segments[0].GetRange() != full {
 		t.Errorf("expected only segment %s, actual %d segments", full, len(segments))
+	}
+}
+
+func TestFailureNamesTheBadSegmentOfABackup(t *testing.T) {
+	output, ledgers := &objectstore.Directory{Path: t.TempDir()}, chain.Range{First: 1, Last: 10}
+	writeManifest(t, output, ledgers.Last, ledgers)
+	backup, key := NewBackup(output), GetSegmentKey(ledgers)
+	for _, expected := range []protocol.AnswerKind{protocol.AnswerMissing, protocol.AnswerInvalid} {
+		_, fetchError := FetchSegments(t.Context(), backup, ledgers, "")
+		for _, err := range []error{fetchError, backup.ReadMeta(t.Context(), ledgers, func([]byte) error { return nil })} {
+			failure := protocol.FileFailure{Path: "headers", Answers: []protocol.MirrorAnswer{{URL: backup.String(), Kind: protocol.AnswerMissing}}}
+			AddAnswer(&failure, backup.String(), err)
+			if failure.Path != key || len(failure.Answers) != 1 || failure.Answers[0].Kind != expected {
+				t.Errorf("expected one answer %s for %s, actual %+v", expected, key, failure)
+			}
+			failure = protocol.FileFailure{Path: "headers", Answers: []protocol.MirrorAnswer{{URL: "mirror", Kind: protocol.AnswerMissing}}}
+			AddAnswer(&failure, backup.String(), err)
+			if failure.Path != "headers" || len(failure.Answers) != 2 || !strings.Contains(failure.Answers[1].Reason, key) {
+				t.Errorf("beside a mirror: expected a second answer that names %s, actual %+v", key, failure)
+			}
+		}
+		segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, key, []byte("damaged")))
 	}
 }
 

@@ -133,7 +133,7 @@ func FetchSegments(ctx context.Context, files Files, ledgers chain.Range, tempor
 		}
 		segments.Close()
 		if len(segments) == 0 || !errors.Is(err, fs.ErrNotExist) || restartCount == maxFetchRestarts {
-			return nil, err
+			return nil, NameSegment(files, needed.First, err)
 		}
 		segments, needed, restartCount = nil, ledgers, restartCount+1
 	}

@@ -264,7 +264,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 	includes := func(name string) bool {
 		return members[name] != nil && (members[name].config.IsTrusted || !r.onlyTrusted) && (r.only == "" || r.only == name)
 	}
-	if r.batchSize > chain.CheckpointLedgers {
+	if r.batchSize > chain.CheckpointLedgers && !mirror.IsProbe(ctx) {
 		release, err := s.lockDownload(ctx, sep54.AlignRange(needed.First, r.batchSize))
 		if err != nil {
 			return nil, err
@@ -312,10 +312,12 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 			object.AvoidMirrors = append(object.AvoidMirrors, name)
 		}
 	}
-	if err := s.fetches.Acquire(ctx, 1); err != nil {
-		return nil, context.Cause(ctx)
+	if !mirror.IsProbe(ctx) { // A probe waits for no other fetch.
+		if err := s.fetches.Acquire(ctx, 1); err != nil {
+			return nil, context.Cause(ctx)
+		}
+		defer s.fetches.Release(1)
 	}
-	defer s.fetches.Release(1)
 	err = s.pool.FetchObject(ctx, object)
 	// The cause of ctx may be the failure of a parallel fetch, which has named its members already.
 	if failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure && !errors.Is(context.Cause(ctx), failure) {

@@ -39,7 +39,7 @@ func (f *fetch) includesMirror(m *mirror) bool {
 }
 
 func (f *fetch) getTransientTimeout() time.Duration {
-	if f.IsOptional {
+	if f.IsOptional && !f.isProbe {
 		return 0
 	}
 	if f.piece != nil {
@@ -53,6 +53,8 @@ func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 	switch {
 	case answer.kind != protocol.AnswerTransient:
 		return answer.kind != "" && !answer.needsRevalidation
+	case f.isProbe:
+		return answer.failureCount >= minTransientFailures || now.Sub(f.start) >= maxBackoff
 	case f.IsOptional:
 		return true
 	default:
@@ -63,13 +65,26 @@ func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 // needsRecheck reports whether the mirror that gave the settled answer is asked again, because it may have been
 // repaired while f waits for one that fails transiently.
 func (f *fetch) needsRecheck(answer answerState, now time.Time) bool {
-	if f.piece != nil || len(f.running) > 0 || now.Before(answer.recheckTime) || now.Sub(f.start) >= f.getTransientTimeout() {
+	if f.isProbe || f.piece != nil || len(f.running) > 0 || now.Before(answer.recheckTime) || now.Sub(f.start) >= f.getTransientTimeout() {
 		return false
 	}
 	return slices.ContainsFunc(f.pool.mirrors, func(m *mirror) bool {
 		other := f.answers[m]
 		return f.includesMirror(m) && !f.isSettled(other, now) && (other.kind == protocol.AnswerTransient || now.Before(m.blockedUntil))
 	})
+}
+
+// waitsFor reports whether f waits for m, whose answer is not settled.
+func (f *fetch) waitsFor(m *mirror, now time.Time) bool {
+	if !now.Before(f.getBlockedUntil(m)) {
+		return true
+	}
+	if f.isProbe {
+		return m.retryAfterTime.Before(f.start.Add(stallTimeout))
+	}
+	// A mirror that has answered nothing for the whole timeout need not fail for each file.
+	timeout := f.getTransientTimeout()
+	return now.Sub(f.start) < timeout || m.getOutageDuration(now) < timeout
 }
 
 // checkExhausted returns a *NoGoodCopyError if no mirror remains to be asked. It requires Pool.mutex.
@@ -81,11 +96,7 @@ func (f *fetch) checkExhausted(now time.Time) error {
 		}
 		answer := f.answers[m]
 		if !f.isSettled(answer, now) {
-			if !now.Before(m.blockedUntil) {
-				return nil
-			}
-			// A mirror that has answered nothing for the whole timeout need not fail for each file.
-			if timeout := f.getTransientTimeout(); now.Sub(f.start) < timeout || m.getOutageDuration(now) < timeout {
+			if f.waitsFor(m, now) {
 				return nil
 			}
 			if answer.kind == "" {
@@ -183,7 +194,7 @@ func classifyFailure(t *transfer, err error, previous answerState) protocol.Answ
 func (f *fetch) recordSuccess(winner *transfer) {
 	pool, category, size := f.pool, f.File.Category, winner.progress.receivedBytes
 	winner.recordTiming()
-	if f.probe != nil {
+	if f.sample != nil {
 		return // nothing was verified
 	}
 	winner.mirror.recordSuccess(category, time.Now())

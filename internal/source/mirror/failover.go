@@ -41,25 +41,25 @@ type probe struct {
 // probeMirror asks m once for the first requestedBytes of the file of f.
 func (f *fetch) probeMirror(ctx context.Context, m *mirror, requestedBytes int64) (probe, error) {
 	result := probe{requestedBytes: requestedBytes}
-	request := &fetch{Request: Request{File: f.File, IsOptional: true, IsUnproven: true}, pool: f.pool, path: f.path, object: f.object, only: m, probe: &result}
+	request := &fetch{Request: Request{File: f.File, IsOptional: true, IsUnproven: true}, pool: f.pool, path: f.path, object: f.object, only: m, sample: &result}
 	_, err := request.run(activity.WithObserver(ctx, func() {}))
 	return result, err
 }
 
 // finishProbe discards the requested bytes that follow the prefix of t.
 func (f *fetch) finishProbe(t *transfer) error {
-	if remainingBytes := f.probe.requestedBytes - int64(len(t.prefix)); remainingBytes > 0 && t.err == nil {
+	if remainingBytes := f.sample.requestedBytes - int64(len(t.prefix)); remainingBytes > 0 && t.err == nil {
 		go f.superviseStream(t)
 		if _, _ = io.CopyN(io.Discard, t, remainingBytes); t.hasFailed() {
 			return t.err
 		}
 	}
-	f.probe.fileBytes, f.probe.receivedBytes = t.progress.response.fileBytes, t.progress.receivedBytes
-	if f.probe.fileBytes == 0 && f.only == nil {
+	f.sample.fileBytes, f.sample.receivedBytes = t.progress.response.fileBytes, t.progress.receivedBytes
+	if f.sample.fileBytes == 0 && f.only == nil {
 		return errors.New("the file is empty")
 	}
-	if f.probe.fileBytes < 0 && errors.Is(t.err, io.EOF) {
-		f.probe.measuredBytes = f.probe.receivedBytes
+	if f.sample.fileBytes < 0 && errors.Is(t.err, io.EOF) {
+		f.sample.measuredBytes = f.sample.receivedBytes
 	}
 	return nil
 }

@@ -39,8 +39,10 @@ type fetch struct {
 	piece *piece
 	// object, if set, is fetched instead of File. Its Verify replaces verify.
 	object *ObjectRequest
-	// probe, if set, limits the request and receives its sizes. It replaces verify.
-	probe *probe
+	// sample, if set, limits the request and receives its sizes. It replaces verify.
+	sample *probe
+	// isProbe is true within the context of WithProbe.
+	isProbe bool
 	// failedStripe, if set, is an attempt from several mirrors that failed verification.
 	failedStripe *stripe
 	// needsProvenSize is true from when a copy of a bucket has outgrown the free space until provenBytes is known.
@@ -79,6 +81,7 @@ func (p *Pool) Fetch(ctx context.Context, request Request, verify func(content i
 
 func (f *fetch) run(ctx context.Context) (string, error) {
 	f.start, f.wakeup, f.buffered = time.Now(), wait.NewSignal(), make(chan *transfer)
+	f.isProbe = IsProbe(ctx)
 	defer f.cancelAttempts()
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
@@ -106,7 +109,7 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 				f.repeatTransfer(t)
 			} else if errors.Is(err, errTooSlow) {
 				f.abandonTransfer(t)
-			} else if f.piece == nil && f.probe == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {
+			} else if f.piece == nil && f.sample == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {
 				f.restartWhole(t)
 			} else if f.finishTransfer(t, err); err == nil {
 				return t.mirror.name, nil
@@ -167,8 +170,8 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 	case f.piece != nil:
 		t.request.piece = byteRange{f.piece.first, pieceBytes}
 		t.request.fileBytes, t.head = f.piece.stripe.fileBytes, f.piece.stripe.head
-	case f.probe != nil:
-		t.request.piece = byteRange{0, f.probe.requestedBytes}
+	case f.sample != nil:
+		t.request.piece = byteRange{0, f.sample.requestedBytes}
 	case f.canStripe(m):
 		t.request.piece = byteRange{0, pieceBytes}
 	}
@@ -210,7 +213,7 @@ func (f *fetch) verifyTransfer(t *transfer) error {
 	switch {
 	case t.hasFailed():
 		return t.err
-	case f.probe != nil:
+	case f.sample != nil:
 		return f.finishProbe(t)
 	case f.piece != nil:
 		f.piece.content, f.piece.source = t.prefix, t.mirror
@@ -275,6 +278,11 @@ func (f *fetch) cancelAttempts() {
 	defer f.pool.mutex.Unlock()
 	for len(f.running) > 0 {
 		f.removeTransfer(f.running[0])
+	}
+	for _, m := range f.pool.mirrors {
+		if m.probeFetch == f {
+			m.probeFetch = nil
+		}
 	}
 }
 

@@ -80,6 +80,10 @@ type mirror struct {
 	failingSince        time.Time // the first of them
 	lastFailure         time.Time
 	blockedUntil        time.Time
+	// retryAfterTime is the part of blockedUntil that the mirror itself has asked for.
+	retryAfterTime time.Time
+	// probeFetch has the connection that is reserved for probes, or is nil.
+	probeFetch *fetch
 }
 
 func newMirror(name string) *mirror {
@@ -185,6 +189,9 @@ func (m *mirror) applyBackoff(err error, start, now time.Time) {
 	status, hasStatus := errors.AsType[*statusError](err)
 	if hasStatus {
 		delay = status.retryAfter
+	}
+	if until := now.Add(delay); until.After(m.retryAfterTime) {
+		m.retryAfterTime = until
 	}
 	if isThrottling(err) {
 		// The mirror accepts at most the other requests in flight.

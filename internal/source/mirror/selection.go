@@ -32,7 +32,7 @@ func (f *fetch) rankMirror(m *mirror, now time.Time) (rank int, isEligible bool)
 		}
 	}
 	isSettled := f.isSettled(answer, now)
-	if !f.includesMirror(m) || now.Before(m.blockedUntil) || now.Before(answer.retryAt) ||
+	if !f.includesMirror(m) || now.Before(f.getBlockedUntil(m)) || now.Before(answer.retryAt) ||
 		isSettled && !f.needsRecheck(answer, now) || runningCount >= maxAttemptsPerMirror || f.isAwaitingSmallerCopy(m, now) {
 		return 0, false
 	}
@@ -93,6 +93,9 @@ func (f *fetch) reserveMirror(now time.Time) *mirror {
 				best, bestCost = m, cost
 			}
 		}
+	}
+	if best == nil && f.isProbe {
+		best = f.reserveProbeSlot(now)
 	}
 	if best != nil {
 		if best.inFlight++; best.firstRequest.IsZero() {

@@ -10,7 +10,7 @@ import (
 // or -1 if that mirror states none. Nothing proves the size, so it serves only for
 // estimates. Each mirror is asked at most once, for one byte.
 func (p *Pool) GetSize(ctx context.Context, file archive.File) (sizeBytes int64, err error) {
-	f := &fetch{Request: Request{File: file, IsOptional: true, IsUnproven: true}, pool: p, path: file.Path(), probe: &probe{requestedBytes: 1}}
+	f := &fetch{Request: Request{File: file, IsOptional: true, IsUnproven: true}, pool: p, path: file.Path(), sample: &probe{requestedBytes: 1}}
 	_, err = f.run(ctx)
-	return f.probe.fileBytes, err
+	return f.sample.fileBytes, err
 }

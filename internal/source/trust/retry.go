@@ -13,12 +13,8 @@ const (
 type RetryQueue struct{ lastTime time.Time }
 
 // ReserveTime returns when to try a file again that failed at now. The one that
-// the watermark waits for is urgent, and does not wait for the others. After its
-// first failure it does not wait at all, since the worker may have been at fault.
-func (q *RetryQueue) ReserveTime(now time.Time, isUrgent, isFirstFailure bool) time.Time {
-	if isUrgent && isFirstFailure {
-		return now
-	}
+// the watermark waits for is urgent, and does not wait for the others.
+func (q *RetryQueue) ReserveTime(now time.Time, isUrgent bool) time.Time {
 	retryTime := now.Add(RetryInterval)
 	if isUrgent {
 		return retryTime

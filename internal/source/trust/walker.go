@@ -25,6 +25,8 @@ type Walk struct {
 
 // FailedWalk is an anchored header file without a good copy.
 type FailedWalk struct {
+	// Anchor is the last needed ledger of the file.
+	Anchor  chain.Anchor
 	File    *protocol.FileFailure
 	Message string
 	Since   time.Time
@@ -131,16 +133,21 @@ func (w *Walker) PlanWalks(now time.Time, lowest chain.Sequence, running []chain
 	return walks
 }
 
-// PlanRetry returns the lowest header file without a good copy and a walk of only that file, if it is due or skipsBackoff is true. Otherwise the failure is nil.
-func (w *Walker) PlanRetry(now time.Time, skipsBackoff bool) (Walk, *FailedWalk) {
-	if len(w.failed) == 0 {
-		return Walk{}, nil
+// ResumeWalk forgets failure, whose file has a good copy again, and returns the walk of that file.
+func (w *Walker) ResumeWalk(failure *FailedWalk) Walk {
+	last := failure.Anchor.Ledger
+	w.endFailure(last)
+	return Walk{
+		Range:   chain.Range{First: last.CheckpointRange().First, Last: last},
+		Anchors: []chain.Anchor{failure.Anchor}, AvoidMirrors: slices.Sorted(maps.Keys(w.refuted)),
 	}
-	last := slices.Min(slices.Collect(maps.Keys(w.failed)))
-	if !skipsBackoff && now.Before(w.retryTime[last]) || last.Checkpoint() > w.ceiling && !w.allowsAnchored {
-		return Walk{}, nil
-	}
-	return Walk{Range: chain.Range{First: last.CheckpointRange().First, Last: last}, Anchors: w.anchors.Select([]chain.Sequence{last}), AvoidMirrors: slices.Sorted(maps.Keys(w.refuted))}, w.failed[last]
+}
+
+// endFailure makes every retry due, since the repair of a source rarely concerns one file.
+func (w *Walker) endFailure(last chain.Sequence) {
+	delete(w.failed, last)
+	clear(w.retryTime)
+	w.retries = RetryQueue{}
 }
 
 // isFileUseful reports whether the header file with the given index can prove
@@ -170,12 +177,12 @@ func (w *Walker) ApplyResult(now time.Time, result *protocol.LeaseResult) error 
 		w.retryTime[failedLast] = now.Add(RetryInterval)
 		// A walk along a fork may fail at a file of which the true chain has a good copy.
 		if hash, anchored := w.anchors.GetHash(failedLast); anchored && (failedLast == result.Range.Last || result.Walk.PreviousHash == hash) {
-			failure := &FailedWalk{File: result.File, Message: result.Message, Since: now}
+			failure := &FailedWalk{Anchor: chain.Anchor{Ledger: failedLast, Hash: hash}, File: result.File, Message: result.Message, Since: now}
 			if previous := w.failed[failedLast]; previous != nil {
 				failure.Since = previous.Since
 			}
 			w.failed[failedLast] = failure
-			w.retryTime[failedLast] = w.retries.ReserveTime(now, failedLast == slices.Min(slices.Collect(maps.Keys(w.failed))), failure.Since.Equal(now))
+			w.retryTime[failedLast] = w.retries.ReserveTime(now, failedLast == slices.Min(slices.Collect(maps.Keys(w.failed))))
 		}
 	}
 	return err
@@ -202,9 +209,7 @@ func (w *Walker) linkResults() error {
 	}
 	for last := range w.failed {
 		if !w.isFileUseful(last.CheckpointIndex()) {
-			delete(w.failed, last)
-			clear(w.retryTime) // a source was repaired, so the other files may be good too
-			w.retries = RetryQueue{}
+			w.endFailure(last)
 		}
 	}
 	return nil

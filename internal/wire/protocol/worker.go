@@ -9,7 +9,7 @@ import (
 // LeaseKind is the job that a lease assigns.
 type LeaseKind string
 
-// A worker runs all its leases at once: at most one LeaseFollow, its WorkerReport.ChunkSlots, and one more.
+// A worker runs all its leases at once: at most one LeaseFollow, its WorkerReport.ChunkSlots, one more, and its probes.
 const (
 	// LeaseReplay closes Range and uploads its segments. Range.First starts an
 	// aligned range. If Range.Last does not end one, the last segment is short. A
@@ -21,7 +21,29 @@ const (
 	LeaseFollow LeaseKind = "follow"
 	// LeaseWalk reads the header files of Range and returns their hashes.
 	LeaseWalk LeaseKind = "walk"
+	// LeaseProbe reads Lease.Probe and discards it. It reports the sources' present answers, and waits for no transient timeout.
+	LeaseProbe LeaseKind = "probe"
 )
+
+// PartKind is a part of a checkpoint that sources supply.
+type PartKind string
+
+// Each part but PartHeaders is verified against the headers.
+const (
+	PartHeaders PartKind = "headers"
+	PartContent PartKind = "content" // the transactions, or the meta if the engine needs that
+	PartResults PartKind = "results"
+	PartState   PartKind = "state"
+	PartBucket  PartKind = "bucket"
+)
+
+// Part identifies input independently of the source that supplies it, and of the lease that needs it.
+type Part struct {
+	Kind PartKind
+	// Anchor is the last needed ledger of the checkpoint. It is zero for a bucket that belongs to no start snapshot.
+	Anchor chain.Anchor
+	Bucket chain.Hash `json:",omitzero"` // for PartBucket
+}
 
 // IsOpenEnded reports whether a lease of kind k follows the tip.
 func (k LeaseKind) IsOpenEnded() bool { return k == LeaseFollow }
@@ -64,6 +86,8 @@ type Lease struct {
 	// RetryCheckpoint, if not zero, is a checkpoint that had no good copy. The
 	// worker fetches its input first and fails before it loads a snapshot.
 	RetryCheckpoint chain.Sequence
+	// Probe is set for LeaseProbe.
+	Probe *Part `json:",omitempty"`
 }
 
 // WorkerCommand is a message from the coordinator to a worker.
@@ -166,7 +190,10 @@ type LeaseResult struct {
 	Message string
 	Ledger  chain.Sequence // the first ledger that could not be closed
 	File    *FileFailure
-	Walk    *WalkResult // for LeaseWalk, also after a failure
+	// Part is what File belongs to. It is nil if a probe cannot repeat the failure: the engine
+	// has rejected the content, or a bucket has the wrong hash, which only its last byte shows.
+	Part *Part
+	Walk *WalkResult // for LeaseWalk, also after a failure
 }
 
 // WalkResult is a chain of headers, linked from Range.Last of the lease down to

@@ -1,0 +1,64 @@
+# Halts and blame from rounds of probes
+
+## Problem
+
+The scheduler inferred a halt and a culprit from whole leases that failed or succeeded at different times. It kept, for each task, the time of every worker's last failure, a
+confirmation phase with two timers, and a count of refuted failures. Three known issues came from that:
+
+| Inference | Why it was false |
+|---|---|
+| A retry that succeeds proves the first worker's fault | The retry had waited out an outage, so status named a healthy worker |
+| A retry without progress for 6 s has failed | It waited for a connection, so one worker's outage became a halt |
+| A failure that no immediate retry refutes counts for nothing | A worker that failed every lease was never named, and ruled out snapshots for all |
+
+## Design
+
+A failed lease reports the *part* that it could not read: the headers, content, results or state file of a checkpoint, or a bucket. That only starts a *round*, in which the reporter
+and two other workers read that part at once, through the code that every lease uses. A probe takes no slot, has one connection beyond `max_concurrency`, ignores the pool's backoff, and
+repeats a transient failure twice. It obeys `Retry-After`.
+
+| Result of the round | Effect |
+|---|---|
+| A probe passes | The block ends, and that worker gets the range even if it is busy. Each worker that failed beside it is backed off, and probed again after the backoff |
+| None passes, and half have only definite answers, or none has had for `transient_timeout` | The halt, or the bad snapshot |
+| Otherwise | Nothing changes |
+
+A worker is named after three such failures in a row, until one of its probes passes, all fail, or it uploads a segment. Only the lowest block of replay and of the header walk is probed, every 5 s.
+Ordinary retries continue beside the rounds, so liveness never depends on a probe being equal to a lease.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Three whole retries at once | Rejected: three snapshot loads every 5 s, and each waits for its own transient timeout |
+| `IsOptional` fetches as probes | Rejected by reading: their stall timeout is 2 s, so a mirror with a latency of 8 s would never pass |
+| A place at the front of the queue instead of a connection | Rejected: one large bucket holds the only connection for minutes |
+| Back off every worker by its own consecutive failures | Rejected: during a real halt, or a run of bad snapshots, all healthy workers fail many times in a row |
+| Count failures over the rounds of different blocks | Rejected: a mirror that returns in mid-round strikes a healthy worker each time. The repeated round of the same part clears it |
+| A halt if any probe has definite answers | Rejected: one proxy's 404 and a short outage would halt. Requiring all would let one broken link delay a real halt by `transient_timeout` |
+| Probe a whole bucket | Rejected: gigabytes on three workers. A probe asks for one byte |
+
+## What a probe cannot repeat
+
+Meta that the engine rejects, and a bucket with another hash, show only in a replay. So does any failure of a worker whose own probe of that part has just passed, which keeps an inexact probe from causing a loop.
+Such a block is confirmed by the completed failures of three workers, or of all. If its answers include a transient one, the first failure confirms it, since each further one would take another timeout.
+A wrong source, together with a worker that cannot reach the good one, can therefore still show a halt until the next worker's retry ends. A snapshot with such a bucket is ruled out on one report.
+
+## Wrong guesses
+
+- The first version reported any definite failure of the round. The random test then showed a halt that named the header file which only a faulty worker lacked, while the transactions were missing. A round now reports the probes that got furthest.
+- It counted failures, not workers, for a block without a part. The only idle worker then confirmed its own failure.
+- The restore with a damaged last segment looked like a fault of the scheduler, but it had granted no lease. The search for the passphrase discarded the backup's answer, and reported the header file that no backup has,
+  which is due only after `publish_grace`. A failure now names the segment, and without a network nothing waits for a backup to publish.
+
+## Results
+
+Measured once each, on a shared machine.
+
+| Script | ad0d03ff | Now |
+|---|---|---|
+| `one_worker_halts_at_chunk_start.py` | A false halt | None |
+| `one_worker_rules_out_snapshots.py` | 100 failed leases in 24 s, and no error | The worker is named, and the sync ends in 34 s |
+| A restore with a damaged last segment | No error for `publish_grace`, then another file | An error after 1 s, and a halt that names the segment after 15 s |
+
+The scheduler did not get shorter. It lost two files and two of its maps, but rounds for snapshots and the list of confirmed blocks are new.
