@@ -39,7 +39,7 @@ func (s *scanner) checkCheckpoint(ctx context.Context, checkpoint chain.Sequence
 // ledgers is nil if the header file is bad.
 func (s *scanner) checkState(ctx context.Context, checkpoint chain.Sequence, ledgers []chain.Ledger) {
 	var state *archive.State
-	s.checkFile(ctx, archive.CategoryHistory, checkpoint, func(content io.Reader) error {
+	isGood := s.checkFile(ctx, archive.CategoryHistory, checkpoint, func(content io.Reader) error {
 		data, err := archive.ReadStateFile(content)
 		switch {
 		case err != nil:
@@ -50,28 +50,28 @@ func (s *scanner) checkState(ctx context.Context, checkpoint chain.Sequence, led
 		}
 		return err
 	})
+	if isGood && ledgers != nil {
+		s.checkMerges(ctx, state, false)
+	}
 	if s.root != nil && s.root.CurrentLedger == checkpoint && ledgers != nil {
 		s.checkRoot(ctx, &ledgers[len(ledgers)-1], state)
 	}
-	for _, hash := range state.ListBuckets() {
-		s.queueBucket(ctx, hash, checkpoint)
-	}
+	s.queueBuckets(state, checkpoint)
 }
 
 // checkRoot compares the root state file with the header of its ledger and with state, which is that
-// checkpoint's state file or nil. No hash covers its pending merges, so their buckets are queued too.
+// checkpoint's state file or nil. No hash covers its pending merges, so they are checked separately.
 func (s *scanner) checkRoot(ctx context.Context, ledger *chain.Ledger, state *archive.State) {
 	_, err := archive.VerifyState(s.root.Encode(), ledger)
 	if passphrase := s.root.NetworkPassphrase; err == nil && passphrase != "" && state != nil && state.NetworkPassphrase != "" && passphrase != state.NetworkPassphrase {
 		err = fmt.Errorf("networkPassphrase is %.200q, but the state file of checkpoint %d has %.200q", passphrase, ledger.Sequence, state.NetworkPassphrase)
 	}
 	if err != nil {
-		s.addProblem(foundProblem{Problem{archive.RootStatePath, ProblemBad, ledger.Sequence, err.Error()}, true})
+		s.addProblem(foundProblem{Problem: Problem{archive.RootStatePath, ProblemBad, ledger.Sequence, err.Error()}, isHeaderMismatch: true})
 		return
 	}
-	for _, hash := range s.root.ListBuckets() {
-		s.queueBucket(ctx, hash, ledger.Sequence)
-	}
+	s.checkMerges(ctx, s.root, true)
+	s.queueBuckets(s.root, ledger.Sequence)
 }
 
 // checkFile reports whether verify accepted the file.
@@ -129,23 +129,4 @@ func checkFraming(content io.Reader) error {
 		}
 	}
 	return fmt.Errorf("file has more than %d records", chain.CheckpointLedgers)
-}
-
-// queueBucket checks a bucket unless another checkpoint has queued it.
-func (s *scanner) queueBucket(ctx context.Context, hash chain.Hash, checkpoint chain.Sequence) {
-	s.mutex.Lock()
-	_, isSeen := s.seenBuckets[hash]
-	s.seenBuckets[hash] = struct{}{}
-	s.mutex.Unlock()
-	if isSeen {
-		return
-	}
-	s.buckets.Go(func() error {
-		err := s.pool.GetBucket(ctx, hash, func(content io.Reader) error {
-			_, err := io.Copy(io.Discard, content)
-			return err
-		})
-		s.recordOutcome(archive.GetBucketPath(hash), checkpoint, err, false)
-		return nil
-	})
 }

@@ -48,6 +48,9 @@ type Report struct {
 	// UnverifiedCheckpoints have no good header file, so their other files were
 	// checked only for presence and format.
 	UnverifiedCheckpoints []chain.Sequence `json:"unverified_checkpoints"`
+	// InexactMerges counts the pending merges whose outputs agree with their inputs, but have
+	// or omit a superseded entry of which only replay shows whether it was shadowed.
+	InexactMerges uint64 `json:"inexact_merges"`
 	// Incomplete is why the scan stopped early, or empty.
 	Incomplete string `json:"incomplete,omitempty"`
 }
@@ -62,7 +65,7 @@ type link struct {
 
 // buildReport follows the links downward, as trust does. requested is the range before rounding to checkpoints.
 func (s *scanner) buildReport(requested chain.Range) *Report {
-	report := &Report{Range: s.ledgers, AnchoredRanges: []chain.Range{}, FilesChecked: s.fileCount.Load()}
+	report := &Report{Range: s.ledgers, AnchoredRanges: []chain.Range{}, FilesChecked: s.fileCount.Load(), InexactMerges: s.inexactMergeCount.Load()}
 	slices.SortFunc(s.links, func(left, right link) int { return cmp.Compare(right.checkpoint, left.checkpoint) })
 	var upper link // the good file above the current one, if any
 	unlinked := make(map[chain.Sequence]bool)
@@ -93,12 +96,7 @@ func (s *scanner) buildReport(requested chain.Range) *Report {
 	slices.Reverse(report.AnchoredRanges)
 	report.IsAnchored = slices.ContainsFunc(report.AnchoredRanges, func(anchored chain.Range) bool { return anchored.Covers(requested) })
 
-	// A mismatch with a header file that is itself wrong is no evidence against a file.
-	problems := slices.DeleteFunc(s.problems, func(problem foundProblem) bool { return problem.isHeaderMismatch && unlinked[problem.Checkpoint] })
-	report.Problems = append(make([]Problem, 0, len(linkProblems)+len(problems)), linkProblems...)
-	for _, problem := range problems {
-		report.Problems = append(report.Problems, problem.Problem)
-	}
+	report.Problems = s.selectProblems(linkProblems, unlinked)
 	slices.SortFunc(report.Problems, func(left, right Problem) int {
 		return cmp.Or(cmp.Compare(left.Checkpoint, right.Checkpoint), cmp.Compare(left.Path, right.Path))
 	})
@@ -109,6 +107,20 @@ func (s *scanner) buildReport(requested chain.Range) *Report {
 		}
 	}
 	return report
+}
+
+// selectProblems returns linkProblems and the first problem of each other file. unlinked holds the checkpoints of linkProblems.
+func (s *scanner) selectProblems(linkProblems []Problem, unlinked map[chain.Sequence]bool) []Problem {
+	problems, isListed := append([]Problem{}, linkProblems...), map[string]bool{}
+	for _, problem := range s.problems {
+		// A mismatch with a header file that is itself wrong is no evidence against a file.
+		hasNoEvidence := problem.isHeaderMismatch && (unlinked[problem.Checkpoint] || unlinked[problem.evidenceCheckpoint])
+		if !hasNoEvidence && !isListed[problem.Path] {
+			isListed[problem.Path] = true
+			problems = append(problems, problem.Problem)
+		}
+	}
+	return problems
 }
 
 // addAnchoredRange adds a range below all earlier ones.

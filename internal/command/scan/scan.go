@@ -1,6 +1,7 @@
 // Package scan checks a history archive by hashes, without a node. It verifies
 // all checkpoints in parallel against their own header files, and then links
-// those files to each other and to the trusted hashes.
+// those files to each other and to the trusted hashes. It also checks the
+// pending merges of the state files, which no hash covers.
 package scan
 
 import (
@@ -63,26 +64,31 @@ type Options struct {
 }
 
 type scanner struct {
-	options Options
-	pool    *mirror.Pool
-	ledgers chain.Range    // whole checkpoints
-	root    *archive.State // nil if the root state file is bad
-	stop    context.CancelCauseFunc
-	buckets errgroup.Group
+	options      Options
+	pool         *mirror.Pool
+	ledgers      chain.Range     // whole checkpoints
+	root         *archive.State  // nil if the root state file is bad
+	ctx          context.Context // ends with stop
+	stop         context.CancelCauseFunc
+	bucketChecks errgroup.Group
 
 	fileCount             atomic.Uint64
+	inexactMergeCount     atomic.Uint64
 	consecutiveUnreadable atomic.Int64
 
-	mutex       sync.Mutex
-	seenBuckets map[chain.Hash]struct{}
-	links       []link
-	problems    []foundProblem
-	doneCount   uint64
+	mutex     sync.Mutex
+	buckets   bucketTable
+	states    []*stateRecord
+	links     []link
+	problems  []foundProblem
+	doneCount uint64
 }
 
 type foundProblem struct {
 	Problem
 	isHeaderMismatch bool
+	// evidenceCheckpoint, unless it is 0, is a second checkpoint on whose header file the problem rests.
+	evidenceCheckpoint chain.Sequence
 }
 
 // Run scans an archive. Bad and missing files are part of the report; an error
@@ -99,13 +105,14 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	defer pool.Close()
 	scanContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	s := &scanner{options: options, pool: pool, stop: stop, seenBuckets: make(map[chain.Hash]struct{})}
+	s := &scanner{options: options, pool: pool, ctx: scanContext, stop: stop, buckets: newBucketTable()}
 	requested, err := s.resolveRange(scanContext)
 	if err != nil {
 		return nil, err
 	}
 	s.ledgers = chain.Range{First: requested.First.CheckpointRange().First, Last: requested.Last.Checkpoint()}
 	s.checkCheckpoints(scanContext, s.findLastHeaderFile(scanContext, requested.Last))
+	s.checkRemainingMerges(scanContext)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -179,7 +186,7 @@ func (s *scanner) checkCheckpoints(ctx context.Context, lastHeaderFile chain.Seq
 	firstIndex, lastIndex := s.ledgers.First.CheckpointIndex(), lastHeaderFile.CheckpointIndex()
 	var checkpoints errgroup.Group
 	checkpoints.SetLimit(max(min(s.options.Concurrency, checkpointConcurrency), s.options.Concurrency/requestsPerCheckpoint))
-	s.buckets.SetLimit(s.options.Concurrency)
+	s.bucketChecks.SetLimit(s.options.Concurrency)
 	for index := lastIndex; index >= firstIndex && ctx.Err() == nil; index-- {
 		checkpoints.Go(func() error {
 			s.checkCheckpoint(ctx, chain.Sequence(index*chain.CheckpointLedgers).Checkpoint())
@@ -193,7 +200,7 @@ func (s *scanner) checkCheckpoints(ctx context.Context, lastHeaderFile chain.Seq
 	}
 	// The groups only limit concurrency; outcomes are recorded, not returned.
 	_ = checkpoints.Wait()
-	_ = s.buckets.Wait()
+	_ = s.bucketChecks.Wait()
 }
 
 // recordOutcome counts a file and lists it if err is the pool's verdict on it.
@@ -204,17 +211,24 @@ func (s *scanner) recordOutcome(path string, checkpoint chain.Sequence, err erro
 		s.consecutiveUnreadable.Store(0)
 		return
 	}
-	answer := failure.Failure.Answers[0]
-	kind := ProblemBad
-	if answer.Kind == protocol.AnswerMissing {
-		kind = ProblemMissing
-	}
-	if answer.Kind != protocol.AnswerTransient {
+	problem := newFileProblem(path, checkpoint, failure)
+	if problem.Kind != ProblemUnreadable {
 		s.consecutiveUnreadable.Store(0)
-	} else if kind = ProblemUnreadable; s.consecutiveUnreadable.Add(1) >= maxConsecutiveUnreadable {
+	} else if s.consecutiveUnreadable.Add(1) >= maxConsecutiveUnreadable {
 		s.stop(fmt.Errorf("%d consecutive files were unreadable", maxConsecutiveUnreadable))
 	}
-	s.addProblem(foundProblem{Problem{path, kind, checkpoint, answer.Reason}, isHeaderMismatch && kind == ProblemBad})
+	s.addProblem(foundProblem{Problem: problem, isHeaderMismatch: isHeaderMismatch && problem.Kind == ProblemBad})
+}
+
+func newFileProblem(path string, checkpoint chain.Sequence, failure *mirror.NoGoodCopyError) Problem {
+	answer, kind := failure.Failure.Answers[0], ProblemBad
+	switch answer.Kind {
+	case protocol.AnswerMissing:
+		kind = ProblemMissing
+	case protocol.AnswerTransient:
+		kind = ProblemUnreadable
+	}
+	return Problem{path, kind, checkpoint, answer.Reason}
 }
 
 func (s *scanner) addProblem(problem foundProblem) {

@@ -237,11 +237,15 @@ func (l *List) spillInto(index int) error {
 // describeMerge returns the merge that is pending into a level, without its shadows.
 func (l *List) describeMerge(index int) merge {
 	description := merge{older: l.levels[index].curr, newer: l.levels[index-1].snap, dropDead: index == LevelCount-1}
-	// If the level spills when the merge is committed, its curr has left by then.
-	if isSpillLedger(getCommitLedger(l.ledger, index), index) {
+	if mergesWithEmptyCurr(l.ledger, index) {
 		description.older = nil
 	}
 	return description
+}
+
+// mergesWithEmptyCurr reports whether the level spills when its pending merge is committed, so that its curr has left by then.
+func mergesWithEmptyCurr(ledger chain.Sequence, index int) bool {
+	return isSpillLedger(getCommitLedger(ledger, index), index)
 }
 
 func (l *List) startMergeWithinHorizon(index int) {
