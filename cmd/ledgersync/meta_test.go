@@ -170,7 +170,8 @@ func TestLakeOfAnEarlierReleaseGivesTheSameDigestAndIsRepaired(t *testing.T) {
 	for _, ledger := range n.Ledgers {
 		canonicalRecords = append(canonicalRecords, ledger.Meta)
 	}
-	url, directory := n.startSync(t, "--meta-source", n.lakeDirectory).waitForEndpoint(t, recordedLastLedger), laketest.WriteLake(t, n.Passphrase, 64, canonicalRecords)
+	url := n.startSync(t, "--meta-source", n.lakeDirectory).waitForEndpoint(t, recordedLastLedger)
+	directory := laketest.WriteLake(t, n.Passphrase, 64, canonicalRecords)
 	expectedDigest := downloadStatus(t, url).ContentDigest.String()
 	for _, expectedSummary := range []string{" 3 objects written", " 0 objects written"} {
 		n.startSync(t, "--exit-when-synced", "--engine", "meta", "--meta-source", directory).requireExit(t, exitSuccess, expectedDigest)

@@ -115,7 +115,8 @@ func writeScanReport(destination io.Writer, report *scan.Report) error {
 		fmt.Fprintf(output, "Checkpoints without a good header file, whose other files were checked only for format: %d.\n", count)
 	}
 	if report.InexactMerges > 0 {
-		fmt.Fprintf(output, "Pending merges that agree with their inputs, but whose exact content only a sync proves: %d.\n", report.InexactMerges)
+		fmt.Fprintf(output, "Pending merges that agree with their inputs, but whose exact content only a sync proves: %d.\n",
+			report.InexactMerges)
 	}
 	if report.LastHash != nil {
 		fmt.Fprintf(output, "Ledger %d has hash %s.\n", report.Range.Last, report.LastHash)

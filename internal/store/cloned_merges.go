@@ -2,27 +2,142 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/store/statefile"
 )
 
-// mergeProofTimeout bounds the reads of other segments for one state file. It is below the timeout of a peer's request for that file.
-const mergeProofTimeout = 3 * time.Second
+// No hash covers the pending merges of a state file, and the first releases cloned them without a proof and without
+// a record of that. So a store serves a cloned state file only with its own proof mark. A mark names the content of
+// the file, which makes it valid for any copy. The proof needs later segments, and a read with a mark needs none.
 
-// newMergeProver returns segmentstore.Options.ProveMerges, which reads the stitched segments of all stores.
+const (
+	// mergeProofTimeout bounds the reads of other segments for one state file. It is below the timeout of a peer's request for that file.
+	mergeProofTimeout = 3 * time.Second
+	// mergePassDivisor limits the passes over the segments to that fraction of the time, and maxMergePassDelay the wait after a long one.
+	mergePassDivisor  = 50
+	maxMergePassDelay = time.Minute
+	// mergeProofFileName is the log of the marks. A lost mark is proven again.
+	mergeProofFileName = "proven-merges"
+)
+
+// mergeProver proves the pending merges of cloned state files from the stitched segments of all stores.
+type mergeProver struct {
+	server  *server
+	history *clonesource.History
+	log     *statefile.SegmentIDLog
+
+	mutex sync.Mutex
+	// marks has the ledgers of each proven state file's checkpoint, with the start of that file's SHA-256 as Digest.
+	marks map[chain.SegmentID]bool
+
+	// settled holds the segments that need no further proof. Only proveSegments uses it.
+	settled map[segmentstore.SegmentFile]bool
+}
+
+// newMergeProver returns segmentstore.Options.ProveMerges, and makes its prover that of the background.
 func (s *server) newMergeProver() func(context.Context, *segment.Reader, chain.Sequence) error {
-	history := &clonesource.History{
+	// A mark holds for every node, so the log has no node ID.
+	log, marks, err := statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, mergeProofFileName, "", "")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		log.Invalidate()
+	}
+	p := &mergeProver{server: s, log: log, marks: marks, history: &clonesource.History{
 		Readers: []clonesource.FileReader{s.reader.ReadStitchedFile}, MetaReaders: []clonesource.MetaReader{s.visitStitchedMeta},
 		Shadows: new(segment.ShadowCache), Commits: new(clonesource.CommitCache),
+	}}
+	s.mergeProver.Store(p)
+	return p.proveState
+}
+
+func (s *server) startMergeProofs() {
+	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) { s.mergeProver.Load().proveSegments(segments) })
+	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.reportDiskError(s.mergeProver.Load().flushMarks()) })
+}
+
+// proveState returns nil if the state file of checkpoint in source has a mark, or gets one now.
+func (p *mergeProver) proveState(ctx context.Context, source *segment.Reader, checkpoint chain.Sequence) error {
+	mark, err := computeMergeMark(source, checkpoint)
+	if err != nil || p.hasMark(mark) {
+		return err
 	}
-	return func(ctx context.Context, source *segment.Reader, checkpoint chain.Sequence) error {
-		ctx, cancel := context.WithTimeout(ctx, mergeProofTimeout)
-		defer cancel()
-		return history.ProveStoredMerges(ctx, source, checkpoint, s.reader.GetReportedLedger())
+	ctx, cancel := context.WithTimeout(ctx, mergeProofTimeout)
+	defer cancel()
+	if err := p.history.ProveStoredMerges(ctx, source, checkpoint, p.server.reader.GetReportedLedger()); err != nil {
+		return err
 	}
+	p.mutex.Lock()
+	p.marks[mark] = true
+	p.mutex.Unlock()
+	p.log.Add(mark)
+	return nil
+}
+
+func computeMergeMark(source *segment.Reader, checkpoint chain.Sequence) (chain.SegmentID, error) {
+	hasher := sha256.New()
+	file, err := source.OpenFile(archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint})
+	if err == nil {
+		_, err = io.Copy(hasher, file)
+	}
+	return chain.SegmentID{Range: checkpoint.CheckpointRange(), Digest: binary.BigEndian.Uint64(hasher.Sum(nil))}, err
+}
+
+func (p *mergeProver) hasMark(mark chain.SegmentID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.marks[mark]
+}
+
+func (p *mergeProver) flushMarks() error {
+	p.mutex.Lock()
+	markCount := len(p.marks)
+	p.mutex.Unlock()
+	return p.log.Flush(markCount, func() []chain.SegmentID {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return slices.Collect(maps.Keys(p.marks))
+	})
+}
+
+// proveSegments proves the state files that no client has asked for, and so finds a false one.
+// What it cannot prove yet waits for the next pass.
+func (p *mergeProver) proveSegments(segments *segmentstore.Store) {
+	start, settled := time.Now(), map[segmentstore.SegmentFile]bool{}
+	for _, file := range segments.ListSegments() {
+		if p.settled[file] || p.proveSegment(segments, file.Range) {
+			settled[file] = true
+		}
+	}
+	p.settled = settled
+	wait.Sleep(p.server.ctx, min(mergePassDivisor*time.Since(start), maxMergePassDelay))
+}
+
+// proveSegment reports whether no state file of ledgers lacks a proof. It takes nothing from a sync that the store limits.
+func (p *mergeProver) proveSegment(segments *segmentstore.Store, ledgers chain.Range) (isSettled bool) {
+	s := p.server
+	if ledgers.Last > s.reader.GetReportedLedger() || s.credits.hasWaitingUpload() || s.ctx.Err() != nil {
+		return false
+	}
+	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
+		if unprovenCause, err := segments.CheckClonedMerges(s.ctx, checkpoint); err != nil || unprovenCause != "" {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *server) visitStitchedMeta(ctx context.Context, ledgers chain.Range, visit func(meta []byte) error) error {

@@ -39,6 +39,7 @@ func (s *server) startMaintenance() {
 			wait.Sleep(s.ctx, s.options.ScrubInterval)
 		}
 	})
+	s.startMergeProofs()
 	// A pass over the segments may take hours, so the cheap checks do not wait for it.
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
 		segments.ReconcileDirectory(s.ctx, s.getReplicatedLedger)

@@ -70,7 +70,8 @@ func (s *scanner) queueBuckets(state *archive.State, checkpoint chain.Sequence) 
 	}
 }
 
-// checkBucket verifies the whole file, whatever consume reads of it. Only the end of the scan cancels it, since nobody else checks that file.
+// checkBucket verifies the whole file, whatever consume reads of it.
+// Only the end of the scan cancels it, since nobody else checks that file.
 func (s *scanner) checkBucket(hash chain.Hash, checkpoint chain.Sequence, consume func(io.Reader) error) error {
 	var kind bucketKind
 	var consumeError error

@@ -62,7 +62,8 @@ var errRefusedMerge = errors.New("stellar-core refuses the pending merge")
 // checkMergeStates checks what needs no bucket.
 func checkMergeStates(state *archive.State) error {
 	for index := range state.Levels {
-		if actual := state.Levels[index].Next.State; actual < archive.NextClear || actual > archive.NextInputs || index == 0 && actual != archive.NextClear {
+		actual := state.Levels[index].Next.State
+		if actual < archive.NextClear || actual > archive.NextInputs || index == 0 && actual != archive.NextClear {
 			return fmt.Errorf("%w of level %d: its state is %d", errRefusedMerge, index, actual)
 		}
 		if state.HotArchive == nil {
@@ -71,7 +72,7 @@ func checkMergeStates(state *archive.State) error {
 		// The hot archive is newer than shadows, but stellar-core leaves a merge of empty buckets in place.
 		next, isEmpty := &state.HotArchive[index].Next, index > 0 && state.HotArchive[index-1].Snap.IsZero()
 		if next.State != archive.NextClear && (!isEmpty || *next != archive.Next{State: archive.NextOutput}) {
-			return fmt.Errorf("%w of level %d of the hot archive: its state is %d, expected %d", errRefusedMerge, index, next.State, archive.NextClear)
+			return fmt.Errorf("%w of level %d of the hot archive: its state is %d, expected 0", errRefusedMerge, index, next.State)
 		}
 	}
 	return nil
@@ -176,10 +177,9 @@ func checkForm(index int, level levelRecord, input bucketKind, hasEntries bool) 
 	switch {
 	case !hasEntries:
 	case input == bucketWithoutShadows && level.nextState != archive.NextClear:
-		return fmt.Errorf("%w of level %d: its state is %d, expected %d from protocol 12", errRefusedMerge, index, level.nextState, archive.NextClear)
+		return fmt.Errorf("%w of level %d: its state is %d, expected 0 from protocol 12", errRefusedMerge, index, level.nextState)
 	case input == bucketWithShadows && level.nextState != archive.NextOutput:
-		return fmt.Errorf("%w of level %d: its state is %d, expected %d with an output before protocol 12",
-			errRefusedMerge, index, level.nextState, archive.NextOutput)
+		return fmt.Errorf("%w of level %d: its state is %d, expected 1 before protocol 12", errRefusedMerge, index, level.nextState)
 	}
 	return nil
 }

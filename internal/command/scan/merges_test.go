@@ -124,7 +124,8 @@ func TestOutputWithShadowedEntriesIsListed(t *testing.T) {
 	t.Parallel()
 	directory := generateArchive(t, 511, scenario.Upgrade{0, 9})
 	for index := 2; index <= 4; index++ { // Each of these merges has the snap above it as its only input.
-		requireRefusal(t, scan.Options{URL: directory}, archive.RootStatePath, fmt.Sprintf("false pending merge of level %d", index), func(state *archive.State) {
+		expected := fmt.Sprintf("false pending merge of level %d", index)
+		requireRefusal(t, scan.Options{URL: directory}, archive.RootStatePath, expected, func(state *archive.State) {
 			state.Levels[index].Next.Output = state.Levels[index-1].Snap
 		})
 	}
@@ -134,7 +135,8 @@ func TestFormsThatStellarCoreRefusesAreListed(t *testing.T) {
 	t.Parallel()
 	const refusal = "stellar-core refuses"
 	for _, path := range []string{archive.GetCheckpointPath(archive.CategoryHistory, 191), archive.RootStatePath} {
-		shadowed, later := scan.Options{URL: generateArchive(t, 255, scenario.Upgrade{0, 9})}, scan.Options{URL: generateArchive(t, 255, scenario.Upgrade{0, 19})}
+		shadowed := scan.Options{URL: generateArchive(t, 255, scenario.Upgrade{0, 9})}
+		later := scan.Options{URL: generateArchive(t, 255, scenario.Upgrade{0, 19})}
 		for index := range 5 {
 			requireRefusal(t, later, path, refusal, func(state *archive.State) {
 				state.Levels[index].Next = archive.Next{State: archive.NextOutput, Output: state.Levels[0].Curr}

@@ -65,7 +65,8 @@ type link struct {
 
 // buildReport follows the links downward, as trust does. requested is the range before rounding to checkpoints.
 func (s *scanner) buildReport(requested chain.Range) *Report {
-	report := &Report{Range: s.ledgers, AnchoredRanges: []chain.Range{}, FilesChecked: s.fileCount.Load(), InexactMerges: s.inexactMergeCount.Load()}
+	report := &Report{Range: s.ledgers, AnchoredRanges: []chain.Range{}, FilesChecked: s.fileCount.Load()}
+	report.InexactMerges = s.inexactMergeCount.Load()
 	slices.SortFunc(s.links, func(left, right link) int { return cmp.Compare(right.checkpoint, left.checkpoint) })
 	var upper link // the good file above the current one, if any
 	unlinked := make(map[chain.Sequence]bool)

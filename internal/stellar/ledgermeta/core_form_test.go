@@ -40,7 +40,8 @@ func requireCoreForm(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) x
 	transactions, err := ledgerview.GetTransactions(ledger, networkID)
 	requireNoError(t, err)
 	for index := range transactions {
-		if actual, err := transactions[index].GetCoreMeta(); err != nil || !bytes.Equal(actual, encodeValue(t, decoded.TxApplyProcessing(index))) {
+		actual, err := transactions[index].GetCoreMeta()
+		if err != nil || !bytes.Equal(actual, encodeValue(t, decoded.TxApplyProcessing(index))) {
 			t.Fatalf("ledger %d: the meta of transaction %d differs from that in its ledger: %v", ledger.Sequence, index, err)
 		}
 	}
@@ -52,7 +53,8 @@ func describeSorobanMeta(t *testing.T, meta *xdr.TransactionMetaV3) string {
 	if meta.SorobanMeta == nil {
 		return "absent"
 	}
-	return fmt.Sprintf("%x", encodeValue(t, xdr.SorobanTransactionMeta{Events: meta.SorobanMeta.Events, ReturnValue: meta.SorobanMeta.ReturnValue}))
+	hashed := xdr.SorobanTransactionMeta{Events: meta.SorobanMeta.Events, ReturnValue: meta.SorobanMeta.ReturnValue}
+	return fmt.Sprintf("%x", encodeValue(t, hashed))
 }
 
 func TestCoreFormHasTheVersionsAndSorobanMetaOfStellarCore(t *testing.T) {
@@ -60,7 +62,8 @@ func TestCoreFormHasTheVersionsAndSorobanMetaOfStellarCore(t *testing.T) {
 	recordingtest.RunOnEveryFile(t, func(t *testing.T, file *recordingtest.File) {
 		for _, recorded := range file.Chains {
 			for ledgerIndex := range recorded.Ledgers {
-				expected, actual := decodeMeta(t, recorded.RecordedMeta[ledgerIndex]), requireCoreForm(t, &recorded.Ledgers[ledgerIndex], file.NetworkID)
+				expected := decodeMeta(t, recorded.RecordedMeta[ledgerIndex])
+				actual := requireCoreForm(t, &recorded.Ledgers[ledgerIndex], file.NetworkID)
 				if actual.V != expected.V { // No setting of stellar-core changes it.
 					t.Fatalf("ledger %d: expected LedgerCloseMeta V%d, actual V%d", actual.LedgerSequence(), expected.V, actual.V)
 				}

@@ -97,7 +97,7 @@ type File struct {
 	WriteStream func(io.Writer) error
 	// MemoryBytes is the part of the file that is held in memory at first.
 	MemoryBytes int64
-	// UnprovenCause, unless it is empty, is why the pending merges of a state file that an earlier release has cloned have no proof.
+	// UnprovenCause, unless it is empty, is why the pending merges of a cloned state file have no proof.
 	UnprovenCause string
 	// isArchiveFile is false for a file that needs segment.ConvertFile.
 	isArchiveFile bool

@@ -9,7 +9,7 @@ import (
 )
 
 // CheckClonedMerges quarantines the stitched segment of checkpoint if it was cloned with a false pending merge in that state file.
-// unprovenCause is not empty if its provenance marks the merges as unproven, and the node's ledgers do not prove them.
+// unprovenCause is not empty if the file was cloned, and Options.ProveMerges has no proof of it.
 func (s *Store) CheckClonedMerges(ctx context.Context, checkpoint chain.Sequence) (unprovenCause string, _ error) {
 	err := s.ReadInScope(ScopeStitched, checkpoint, func(source *segment.Reader) (err error) {
 		unprovenCause, err = s.checkClonedMerges(ctx, source, checkpoint)
@@ -18,17 +18,19 @@ func (s *Store) CheckClonedMerges(ctx context.Context, checkpoint chain.Sequence
 	return unprovenCause, err
 }
 
-// checkClonedMerges also checks a cloned segment without the mark, since the first release with clones wrote none.
+// checkClonedMerges ignores what the provenance says about the merges, since the first release with clones recorded nothing there.
 func (s *Store) checkClonedMerges(ctx context.Context, source *segment.Reader, checkpoint chain.Sequence) (unprovenCause string, _ error) {
 	info := source.Info()
-	runIndex := slices.IndexFunc(info.Receipt.Provenance, func(run chain.Provenance) bool { return run.Range.Contains(checkpoint) && run.ClonedFrom != "" })
-	if runIndex < 0 || s.options.ProveMerges == nil || !info.Capabilities.Has(chain.CapabilityMeta) {
+	isCloned := slices.ContainsFunc(info.Receipt.Provenance, func(run chain.Provenance) bool {
+		return run.Range.Contains(checkpoint) && run.ClonedFrom != ""
+	})
+	if !isCloned || s.options.ProveMerges == nil || !info.Capabilities.Has(chain.CapabilityMeta) {
 		return "", nil
 	}
 	switch err := s.options.ProveMerges(ctx, source, checkpoint); {
 	case isDamage(err):
 		return "", err
-	case err != nil && info.Receipt.Provenance[runIndex].PendingMergesProvenBy != "":
+	case err != nil:
 		unprovenCause = err.Error()
 	}
 	return unprovenCause, ctx.Err()

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+)
+
+// unmarkedClone is a stopped node at ledger 1087, whose segment unmarkedLedgers was cloned without a record about its pending merges.
+type unmarkedClone struct {
+	source    *generatortest.Chain
+	directory string
+}
+
+// The merge into level 4 that is pending at unmarkedCheckpoint is committed by ledger 512, and that into level 5 too.
+const unmarkedCheckpoint = 447
+
+var unmarkedLedgers = chain.Range{First: 256, Last: 511}
+
+func prepareUnmarkedClone(t *testing.T, forge func(*archive.Levels)) *unmarkedClone {
+	parameters := generatortest.NewPublicParameters(1087, 2)
+	parameters.Upgrades = parameters.Upgrades[:1]
+	c := &unmarkedClone{source: generatortest.GenerateFrom(t, parameters), directory: t.TempDir()}
+	arguments := []string{"--mirror", c.source.ArchiveDirectory, "--trusted-hashes", c.source.TrustedHashesPath, "--exit-when-synced"}
+	startCommand(t, listSyncArguments(c.directory, arguments)...).requireExit(t, exitSuccess)
+	replayed := segmenttest.ReplayChain(t, c.source, unmarkedLedgers.Last)
+	replayed.EditState(t, unmarkedCheckpoint, func(state *archive.State) { forge(&state.Levels) })
+	path := c.listSegments(t)[1]
+	requireNoError(t, os.WriteFile(path, replayed.WriteSegment(t, unmarkedLedgers), 0o600))
+	replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest})
+	// The name of a segment file ends with its size.
+	requireNoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
+	return c
+}
+
+func (c *unmarkedClone) listSegments(t *testing.T) []string {
+	return listStoreSegments(t, filepath.Join(c.directory, "store-0"))
+}
+
+// requestWithoutCommitLedger deletes the next segment, which no mirror can restore, and requests the state file.
+func (c *unmarkedClone) requestWithoutCommitLedger(t *testing.T, expectedStatus int) {
+	requireNoError(t, os.Remove(c.listSegments(t)[2]))
+	node := startNodeIn(t, c.directory, "", "--mirror", t.TempDir(), "--trusted-hashes", c.source.TrustedHashesPath)
+	node.waitForStatus(t, "the watermark", func(status *protocol.Status) bool { return status.Watermark == 1087 })
+	downloadBody(t, node.url+"/archive/"+archive.GetCheckpointPath(archive.CategoryHistory, unmarkedCheckpoint), expectedStatus)
+}
+
+func forgeDeepMerge(levels *archive.Levels) { levels[4].Next.Output = levels[0].Curr }
+
+func TestClonedStateFileWithoutAProofIsRefused(t *testing.T) {
+	t.Parallel()
+	prepareUnmarkedClone(t, forgeDeepMerge).requestWithoutCommitLedger(t, http.StatusServiceUnavailable)
+}
+
+func TestClonedStateFileIsProvenOnceInTheBackground(t *testing.T) {
+	t.Parallel()
+	c := prepareUnmarkedClone(t, func(*archive.Levels) {})
+	node := startNodeIn(t, c.directory, "", "--mirror", t.TempDir(), "--trusted-hashes", c.source.TrustedHashesPath)
+	const markBytes, checkpointCount = 20, 4
+	testutil.WaitUntil(t, "the store has saved the proofs", func() bool {
+		info, err := os.Stat(filepath.Join(c.directory, "store-0", "proven-merges"))
+		return err == nil && info.Size() == markBytes*checkpointCount
+	})
+	node.stopGracefully(t)
+	c.requestWithoutCommitLedger(t, http.StatusOK)
+}
+
+func TestFalseClonedStateFileIsRepairedWithoutARequest(t *testing.T) {
+	t.Parallel()
+	c := prepareUnmarkedClone(t, forgeDeepMerge)
+	path := c.listSegments(t)[1]
+	node := startNodeIn(t, c.directory, "", "--mirror", c.source.ArchiveDirectory, "--trusted-hashes", c.source.TrustedHashesPath)
+	testutil.WaitUntil(t, "the store has removed the false segment", func() bool {
+		_, err := os.Stat(path)
+		return os.IsNotExist(err)
+	})
+	requireTrueStateFile(t, c.source.ArchiveDirectory, node.url, unmarkedCheckpoint)
+}
