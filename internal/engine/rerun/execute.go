@@ -68,9 +68,11 @@ func executeTransactions(l *ledger, known *knownEntries) ([]verdict, error) {
 				known.applyChanges(changes)
 			}
 		}
-		offerCount, inflationCount := t.countHeaderChanges()
+		offerCount, inflationPayouts := t.listHeaderChanges()
 		l.counters.IDPool += offerCount
-		l.counters.InflationSequence += inflationCount
+		for _, paid := range inflationPayouts {
+			e.applier.SettleInflation(&l.counters, paid)
+		}
 	}
 	if l.meta != nil {
 		for index := range l.transactions {

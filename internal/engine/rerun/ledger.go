@@ -31,8 +31,22 @@ type transaction struct {
 
 func (t *transaction) isSuccessful() bool { return t.result.Successful() }
 
-func (t *transaction) hasOperation(kind xdr.OperationType) bool {
-	return t.parsed != nil && slices.ContainsFunc(t.parsed.Operations, func(op envelope.Operation) bool { return op.Type == kind })
+// hasExecutedManageData reports whether the recorded result shows that a ManageData operation got past its validation.
+// A transaction that fails validation has the default result, success, for each of its valid operations.
+func (t *transaction) hasExecutedManageData() bool {
+	operations, _ := t.result.OperationResults()
+	return slices.ContainsFunc(operations, func(operation xdr.OperationResult) bool {
+		if operation.Tr == nil || operation.Tr.ManageDataResult == nil {
+			return false
+		}
+		switch operation.Tr.ManageDataResult.Code {
+		case xdr.ManageDataResultCodeManageDataSuccess:
+			return t.isSuccessful()
+		case xdr.ManageDataResultCodeManageDataNameNotFound, xdr.ManageDataResultCodeManageDataLowReserve:
+			return true
+		}
+		return false
+	})
 }
 
 // listChanges returns the lists of changes after the fee, in order of effect.
@@ -185,17 +199,17 @@ func (l *ledger) inferPreviousHeader() *xdr.LedgerHeader {
 		}
 	}
 	for index := range l.transactions {
-		offerCount, inflationCount := l.transactions[index].countHeaderChanges()
+		offerCount, inflationPayouts := l.transactions[index].listHeaderChanges()
 		previous.IdPool -= xdr.Uint64(offerCount)
-		previous.InflationSeq -= xdr.Uint32(inflationCount)
+		previous.InflationSeq -= xdr.Uint32(len(inflationPayouts))
 	}
 	return &previous
 }
 
-// countHeaderChanges returns how far the transaction advanced idPool and inflationSeq.
-func (t *transaction) countHeaderChanges() (offerCount uint64, inflationCount uint32) {
+// listHeaderChanges returns how far the transaction advanced idPool, and the sum of the payouts of each of its inflations.
+func (t *transaction) listHeaderChanges() (offerCount uint64, inflationPayouts []int64) {
 	if !t.isSuccessful() {
-		return 0, 0
+		return 0, nil
 	}
 	operations, _ := t.result.OperationResults()
 	for _, operation := range operations {
@@ -203,7 +217,11 @@ func (t *transaction) countHeaderChanges() (offerCount uint64, inflationCount ui
 		switch body := operation.Tr; {
 		case body == nil:
 		case body.InflationResult != nil:
-			inflationCount++
+			var paid int64
+			for _, payout := range body.InflationResult.MustPayouts() {
+				paid += int64(payout.Amount)
+			}
+			inflationPayouts = append(inflationPayouts, paid)
 		case body.ManageSellOfferResult != nil:
 			offer = body.ManageSellOfferResult.Success
 		case body.CreatePassiveSellOfferResult != nil:
@@ -215,7 +233,7 @@ func (t *transaction) countHeaderChanges() (offerCount uint64, inflationCount ui
 			offerCount++
 		}
 	}
-	return offerCount, inflationCount
+	return offerCount, inflationPayouts
 }
 
 // findOrderDifference returns the first index at which the recorded order of a legacy set is not the engine's, or -1.

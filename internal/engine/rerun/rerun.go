@@ -228,7 +228,7 @@ func (r *chainRun) findDeviations(l *ledger) (developmentOrder map[chain.Hash]in
 	for index := range l.transactions {
 		t := &l.transactions[index]
 		developmentOrder[t.hash] = index
-		if l.parameters.Version == 3 && t.hasOperation(xdr.OperationTypeManageData) && t.result.Result.Code != xdr.TransactionResultCodeTxInternalError {
+		if l.parameters.Version == 3 && t.hasExecutedManageData() {
 			detail = "it executes ManageData at protocol 3"
 		}
 	}

@@ -30,8 +30,7 @@ func (a *Applier) applyInflation(*envelope.Operation, state.Account) operationRe
 		return newResult(xdr.InflationResultCodeInflationNotTime)
 	}
 	totalCoins := counters.TotalCoins
-	minted := mustDivide(multiply(totalCoins, inflationRateTrillionths), trillion, roundDown)
-	budget, paid, payoutCount := minted+counters.FeePool, int64(0), 0
+	budget, paid, payoutCount := computeMinted(totalCoins)+counters.FeePool, int64(0), 0
 	a.payload = appendInt32(a.payload, 0)
 	for _, winner := range a.listInflationWinners() {
 		payout := mustDivide(multiply(budget, winner.Votes), totalCoins, roundDown)
@@ -49,10 +48,20 @@ func (a *Applier) applyInflation(*envelope.Operation, state.Account) operationRe
 		}
 	}
 	binary.BigEndian.PutUint32(a.payload, uint32(payoutCount))
-	counters.FeePool = budget - paid
+	a.SettleInflation(counters, paid)
+	return operationResult{}
+}
+
+func computeMinted(totalCoins int64) int64 {
+	return mustDivide(multiply(totalCoins, inflationRateTrillionths), trillion, roundDown)
+}
+
+// SettleInflation advances counters past an inflation of the current ledger whose payouts add up to paid.
+func (a *Applier) SettleInflation(counters *state.Counters, paid int64) {
+	minted := computeMinted(counters.TotalCoins)
+	counters.FeePool += minted - paid
 	counters.TotalCoins += choose(a.rules.inflationMintsPayouts, paid, minted)
 	counters.InflationSequence++
-	return operationResult{}
 }
 
 // listInflationWinners orders the winners by descending votes, then by descending
