@@ -2,7 +2,6 @@ package preflight
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -44,21 +43,7 @@ func CheckAddedMirror(ctx context.Context, config protocol.MirrorConfig, node Ru
 	if node.Anchor.Ledger == 0 {
 		return nil
 	}
-	return compareMirrorHash(ctx, pool, result.name, node.Anchor)
-}
-
-// compareMirrorHash returns an error if the only mirror of pool has the ledger of anchor with another hash.
-func compareMirrorHash(ctx context.Context, pool *mirror.Pool, name string, anchor chain.Anchor) error {
-	ledgers, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, IsOptional: true})
-	if _, isAbsent := errors.AsType[*mirror.NoGoodCopyError](err); isAbsent {
-		return nil
-	}
-	for _, ledger := range ledgers {
-		if ledger.Sequence == anchor.Ledger && ledger.Hash != anchor.Hash {
-			return fmt.Errorf("mirror %s: it serves another chain: its ledger %d has the hash %s, expected %s", name, ledger.Sequence, ledger.Hash, anchor.Hash)
-		}
-	}
-	return err
+	return compareMirrorHash(ctx, pool, result.name, node.Anchor, nil)
 }
 
 // holdsPartOfArchive reports whether a mirror without a root state has the

@@ -114,26 +114,40 @@ func (o *Options) compareMirror(ctx context.Context, config protocol.MirrorConfi
 		}
 		trusted = slices.DeleteFunc(slices.Clone(trusted), func(anchor chain.Anchor) bool { return anchor.Ledger > root.State.CurrentLedger })
 		if anchor := readNetworkAnchor(ctx, root.State.CurrentLedger, o.NetworkURLs...); anchor.Ledger > 0 {
-			err = compareMirrorHash(ctx, pool, root.URL, anchor)
+			err = compareMirrorHash(ctx, pool, root.URL, anchor, func(ledger chain.Sequence) chain.Hash {
+				return readNetworkAnchor(ctx, ledger, o.NetworkURLs...).Hash
+			})
 		}
 	}
 	if err != nil || len(trusted) == 0 {
 		return err
 	}
 	highest := trusted[len(trusted)-1]
-	if err := compareMirrorHash(ctx, pool, root.URL, highest); err != nil && o.hasMatchingMirror(ctx, highest) { // Otherwise checkAllTrustedHashes reports it.
-		return err
+	readTrueHeaders := sync.OnceValue(func() []chain.Ledger { return o.readAnchoredHeaders(ctx, highest) })
+	err = compareMirrorHash(ctx, pool, root.URL, highest, func(chain.Sequence) (hash chain.Hash) {
+		if ledgers := readTrueHeaders(); ledgers != nil {
+			hash = ledgers[0].PreviousHash
+		}
+		return hash
+	})
+	if err != nil && readTrueHeaders() == nil {
+		return nil // No mirror has that hash, which checkAllTrustedHashes reports.
 	}
-	return nil
+	return err
 }
 
-func (o *Options) hasMatchingMirror(ctx context.Context, anchor chain.Anchor) bool {
+// readAnchoredHeaders returns the header file of anchor from any mirror that agrees with it, or nil.
+func (o *Options) readAnchoredHeaders(ctx context.Context, anchor chain.Anchor) []chain.Ledger {
 	pool, err := mirror.NewPool(mirror.Config{Mirrors: o.Mirrors})
-	if err == nil {
-		defer pool.Close()
-		_, _, err = pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor, IsOptional: true, IsUnproven: true})
+	if err != nil {
+		return nil
 	}
-	return err == nil
+	defer pool.Close()
+	ledgers, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor, IsOptional: true, IsUnproven: true})
+	if err != nil {
+		return nil
+	}
+	return ledgers
 }
 
 // readNetworkAnchor returns the hash of ledger, or for 0 of the latest one, according to the endpoints at urls. It is zero if they do not supply it.
