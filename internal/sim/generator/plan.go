@@ -16,6 +16,9 @@ const (
 	protocolLedgerBounds = 19
 )
 
+// protocolSelfPaymentChecks is the first protocol in which a payment of a credit to its source can fail.
+const protocolSelfPaymentChecks = 3
+
 // Network parameters of a generated chain.
 const (
 	upgradeLedger   = 2

@@ -3,6 +3,8 @@ package generator
 import (
 	"math"
 	"slices"
+
+	"ledgersync/internal/sim/scenario"
 )
 
 // planCreations creates up to four accounts if the population is below its
@@ -245,7 +247,7 @@ func (p *planner) planFailure() {
 		p.addOperation(operationPlan{kind: createAccount, destination: destination, amount: 2 * baseReserve})
 	case choice < 13: // NO_DESTINATION
 		p.addOperation(operationPlan{kind: payNative, destination: absent, amount: p.drawAmount()})
-	case choice < 16: // NO_TRUST
+	case choice < 16 && p.mayPlanMissingTrust(source, destination): // NO_TRUST
 		p.addOperation(operationPlan{kind: payCredit, item: unissuedAsset, destination: destination, amount: p.drawAmount()})
 	case choice < 17: // LOW_RESERVE
 		p.addOperation(operationPlan{kind: createAccount, destination: absent, amount: baseReserve})
@@ -256,4 +258,10 @@ func (p *planner) planFailure() {
 	default: // NO_ACCOUNT
 		p.addOperation(operationPlan{kind: mergeAccount, destination: absent})
 	}
+}
+
+// mayPlanMissingTrust reports whether a payment of an asset that destination does not trust may be planned as a failure.
+// In the first protocols any payment to the source succeeds. The failure count of scenario.MixPublic is not exact anyway.
+func (p *planner) mayPlanMissingTrust(source, destination uint32) bool {
+	return destination != source || p.protocol >= protocolSelfPaymentChecks || p.parameters.Mix == scenario.MixPublic
 }
