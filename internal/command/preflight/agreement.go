@@ -143,7 +143,8 @@ func (o *Options) readAnchoredHeaders(ctx context.Context, anchor chain.Anchor) 
 		return nil
 	}
 	defer pool.Close()
-	ledgers, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor, IsOptional: true, IsUnproven: true})
+	request := mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor, IsOptional: true, IsUnproven: true}
+	ledgers, _, err := pool.GetHeaders(ctx, request)
 	if err != nil {
 		return nil
 	}

@@ -56,7 +56,10 @@ func TestBadHeaderFileIsNotTakenForAnotherChain(t *testing.T) {
 	} {
 		var mutex sync.Mutex
 		var actual string
-		options := Options{Anchors: anchors[:test.anchorCount], Mirrors: []protocol.MirrorConfig{{URL: source.ArchiveDirectory}, {URL: test.mirror}}}
+		options := Options{
+			Anchors: anchors[:test.anchorCount],
+			Mirrors: []protocol.MirrorConfig{{URL: source.ArchiveDirectory}, {URL: test.mirror}},
+		}
 		options.Warn = func(message string) {
 			mutex.Lock()
 			defer mutex.Unlock()

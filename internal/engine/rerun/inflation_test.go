@@ -48,7 +48,8 @@ func TestEachInflationOfALedgerStartsFromTheOneBefore(t *testing.T) {
 			upgrade := xdr.LedgerUpgrade{Type: xdr.LedgerUpgradeTypeLedgerUpgradeVersion, NewLedgerVersion: &version}
 			inflation := xdr.OperationBody{Type: xdr.OperationTypeInflation}
 			vote := xdr.OperationBody{
-				Type: xdr.OperationTypeSetOptions, SetOptionsOp: &xdr.SetOptionsOp{InflationDest: xdr.MustAddressPtr(keypair.Root(inflationPassphrase).Address())},
+				Type:         xdr.OperationTypeSetOptions,
+				SetOptionsOp: &xdr.SetOptionsOp{InflationDest: xdr.MustAddressPtr(keypair.Root(inflationPassphrase).Address())},
 			}
 			input := &rerun.Chain{Passphrase: inflationPassphrase, GenesisEntries: [][]byte{rootEntry}}
 			for index, proposal := range []replay.Proposal{

@@ -10,7 +10,8 @@ import (
 	"ledgersync/internal/sim/scenario"
 )
 
-// listExtremeChains returns chains of one checkpoint at the limits of each option. With few accounts, many transactions are to their source.
+// listExtremeChains returns chains of one checkpoint at the limits of each option.
+// With few accounts, many transactions are to their source.
 func listExtremeChains(mix string, upgrades []scenario.Upgrade) []scenario.Chain {
 	chains := []scenario.Chain{
 		{Accounts: 1, FailedTxFraction: 0.5},
