@@ -22,8 +22,8 @@ type unmarkedClone struct {
 	directory string
 }
 
-// The merge into level 4 that is pending at unmarkedCheckpoint is committed by ledger 512, and that into level 5 too.
-const unmarkedCheckpoint = 447
+// unmarkedCheckpoint ends its segment, so the next one commits its merges.
+const unmarkedCheckpoint = 511
 
 var unmarkedLedgers = chain.Range{First: 256, Last: 511}
 
@@ -48,18 +48,24 @@ func (c *unmarkedClone) listSegments(t *testing.T) []string {
 }
 
 // requestWithoutCommitLedger deletes the next segment, which no mirror can restore, and requests the state file.
-func (c *unmarkedClone) requestWithoutCommitLedger(t *testing.T, expectedStatus int) {
+func (c *unmarkedClone) requestWithoutCommitLedger(t *testing.T, expectedStatus int) []byte {
 	requireNoError(t, os.Remove(c.listSegments(t)[2]))
 	node := startNodeIn(t, c.directory, "", "--mirror", t.TempDir(), "--trusted-hashes", c.source.TrustedHashesPath)
 	node.waitForStatus(t, "the watermark", func(status *protocol.Status) bool { return status.Watermark == 1087 })
-	downloadBody(t, node.url+"/archive/"+archive.GetCheckpointPath(archive.CategoryHistory, unmarkedCheckpoint), expectedStatus)
+	return downloadBody(t, node.url+"/archive/"+archive.GetCheckpointPath(archive.CategoryHistory, unmarkedCheckpoint), expectedStatus)
 }
 
-func forgeDeepMerge(levels *archive.Levels) { levels[4].Next.Output = levels[0].Curr }
+// swapMerges leaves the set of buckets as it is, so no check of the segment alone can find it.
+func swapMerges(levels *archive.Levels) {
+	levels[2].Next, levels[3].Next = levels[3].Next, levels[2].Next
+}
 
 func TestClonedStateFileWithoutAProofIsRefused(t *testing.T) {
 	t.Parallel()
-	prepareUnmarkedClone(t, forgeDeepMerge).requestWithoutCommitLedger(t, http.StatusServiceUnavailable)
+	body := prepareUnmarkedClone(t, swapMerges).requestWithoutCommitLedger(t, http.StatusServiceUnavailable)
+	if !strings.Contains(string(body), "no proof yet") {
+		t.Errorf("expected the missing proof as the cause, actual %s", body)
+	}
 }
 
 func TestClonedStateFileIsProvenOnceInTheBackground(t *testing.T) {
@@ -77,7 +83,7 @@ func TestClonedStateFileIsProvenOnceInTheBackground(t *testing.T) {
 
 func TestFalseClonedStateFileIsRepairedWithoutARequest(t *testing.T) {
 	t.Parallel()
-	c := prepareUnmarkedClone(t, forgeDeepMerge)
+	c := prepareUnmarkedClone(t, swapMerges)
 	path := c.listSegments(t)[1]
 	node := startNodeIn(t, c.directory, "", "--mirror", c.source.ArchiveDirectory, "--trusted-hashes", c.source.TrustedHashesPath)
 	testutil.WaitUntil(t, "the store has removed the false segment", func() bool {
