@@ -13,7 +13,8 @@ from harness import *
 CASES = [
     ("", '"",', '"deposit","payout"\n"1","{2}","{0}"\n"2","{3}","{1}"\n', "payout", True),
     ("# of orders", "No. of orders", ",Name,Deposit,Payout\n3,Jane,{2},{0}\n5,Acme, Inc.,{3},{1}\n", "4", True),
-    ("Name,# of orders", "Name,No. of orders", ",Deposit,Payout\nJane,3,{0},{2},\nBob,5,{1},{3},\n", "Deposit", False),
+    ("Name,# of orders", "Name,No. of orders", ",Deposit,Payout\nJane,3,{0},{2},\nBob,5,{1},{3},\n", "Deposit", True),  # RFC 4180 forbids the extra field.
+    ("Name,# of orders", "Name,No. of orders", ",Deposit,Payout\nJane,3,{0},{2}\nBob,5,{1},{3}\n", "Deposit", False),
     ("#", "No.", ',"Name\n(last, first)",Deposit\n1,Jane,{0}\n2,Bob,{1}\n', "Deposit", False),
 ]
 

@@ -1,6 +1,7 @@
 """Q13: a command whose `--output` no rename can replace never ends if its caller holds a flock on that file. It prints nothing, and ignores SIGTERM.
 
-The output is a nonempty file behind a descriptor. --no-trigger takes no lock.
+The output is a nonempty file behind a descriptor. Expected: the output, or exit code 2 and an unchanged file.
+--no-trigger takes no lock.
 """
 import fcntl
 
@@ -19,8 +20,8 @@ def check_output():
         process = subprocess.Popen([BINARY, *arguments], pass_fds=[output.fileno()], env={**ENVIRONMENT, "TMPDIR": str(WORK_DIRECTORY)})
         cleanup.callback(kill_process, process)
         if wait_until(lambda: process.poll() is not None, 12):
-            require(process.returncode == 0, f"exit code {process.returncode}")
-            return False
+            require(process.returncode in (0, 2), f"exit code {process.returncode}")
+            return process.returncode == 2 and path.read_bytes() != b"previous output\n"
         process.terminate()
         time.sleep(4)
         log("no exit within 12 s; exit code 4 s after SIGTERM:", process.poll())

@@ -1,0 +1,60 @@
+# One harness for the bug scripts
+
+`testdata/bugs` had 392 scripts in 19 directories, named after rounds of testing, and eight harnesses. Six of those had their own class for a cluster.
+The change to named members and one raft group altered the command line of every role, so it would have been made six times, and in scripts that built their own.
+
+| Option | Verdict |
+|---|---|
+| Port every script to a scenario of the simulator, and delete it | Not done. A script may go only once its scenario fails without the fix, which means reverting 356 fixes. Many need strace, mounts, nginx or a browser |
+| Share only the function that builds a command line | Leaves eight copies of everything else, with the same names for different functions |
+| **One package, with the calls in every script rewritten by a program** | Chosen. One `Cluster`, and four subclasses that only bring their sources and keep the timeouts, thread counts and memory limits of the harness that they replace |
+
+What differs for a script: commands and `sync` always get `GOMAXPROCS=4` and placeholder AWS credentials, where five harnesses passed the machine's environment. Waits poll every 50 ms, where
+some polled every 100 ms. In `mirrors/`, "synced" now also requires all replicas.
+
+## Is it the same check?
+
+All scripts ran against ad0d03ff before any was adapted, 20 at a time on 11 cores of a machine at a load of up to 320 (measured, one run). All 36 open ones showed their bug, and 350 of the other 356 were right.
+Four had been broken by the rewrite, and were repaired: two used the browser, one read a renamed file, and one needed a directory that another user can enter. The other two failed from the load:
+one bounds a sync at 12 s, and one has a race with its own second backup. They were not run against the builds before their fixes.
+
+## After the change of consensus
+
+A script keeps its fault and its promise. Its setup changed in these ways:
+
+| Before | Now |
+|---|---|
+| A store joined by connecting, or after a higher `--stores` | `Cluster.add_store` runs `store add`, and adds the name to `store_names` as that command advises |
+| `store drain` of an absent store during a cold start | `member remove --lost` |
+| `--reform`, and drains without a quorum, beside paused members | `continue_without` tries every command except `--unsafe`. Whether or not the side continues, no store may report a lower watermark |
+| A new build started on an old cluster | `Cluster.upgrade` runs `upgrade` first |
+| Damage to etcd's log, and an error when its database is opened | The same fault in each file of the coordinator |
+| A store on another node's directory had to answer 503 | It may also exit 2 |
+
+`check_watermark_fall` passes if the node reports nothing, so a node that never recovered passed several scripts. Those that were rewritten now also require, with `check_recovery`,
+the earlier watermark once every member runs.
+
+Five scripts changed more:
+
+| Script | Change |
+|---|---|
+| `storage/verify_counts_one_store_twice.py` | It has one coordinator again. A proxy leads the dead store's address to the other store, since a restart of that one would now be a cold start |
+| `drains/removal_completes_after_loss_of_copies.py` | A removal is no longer pending on one store's disk. The target now dies with its first copies, before the removal is proposed |
+| `consensus/drained_majority_confirms_old_catalog.py` | The two stores are paused and drained in turn, since a drain needs a quorum. The `half_of_the_stores` scripts pause members at once |
+| `consensus/silent_voter_causes_no_cold_start.py` | It required a 503, because a restarted coordinator had voted. None does now. It restores an old disk, and requires no lower watermark |
+| `drains/drain_of_replaced_store.py` | The replacement has the name of the store that it replaces |
+
+Three scripts in `reports/` accept the refusals of the strict account files and of atomic output: `header_misaligns_column.py`, which gained the same case as valid CSV,
+`audit_report_not_renamable.py` and `locked_output_blocks_command.py`. Each requires that the refusal changes nothing.
+
+## Deleted
+
+| Script | Mechanism that is gone | What injects the fault now |
+|---|---|---|
+| `admission_retry_blocks_data_disk.py` | The second volume for admission files | A store has one volume. Slow writes of its state file: `storage/slow_store_delays_watermark.py` |
+| `admission_write_blocks_session.py` | The same | Those writes during a change of leader: `consensus/slow_store_delays_cold_start.py` |
+| `failed_admission_copy_is_resolved.py` | The same | A state file that cannot be written, and stays in status until it can: `identity/new_store_cannot_write_identity.py` |
+| `deleted_admission_copy_stays_in_status.py` | The admission file beside the directory | A new node after an earlier one, under a read-only parent: `identity/predecessor_directory_under_deployed_mounts.py` |
+| `predecessor_directory_without_external_admission.py` | The same | It had become equal to `identity/predecessor_directory_served_without_leader.py` |
+| `undetected_shift_of_column.py` | Guessing shifted columns | It was an expected failure whose input is valid CSV, so no program can tell it from a correct file. Shifts that change the number of fields: `reports/extra_field_shifts_column.py` |
+| The variant `--undercount` of `consensus/new_store_first.py` | Membership by count | The script without it |
