@@ -9,14 +9,14 @@ The change to named members and one raft group altered the command line of every
 | Share only the function that builds a command line | Leaves eight copies of everything else, with the same names for different functions |
 | **One package, with the calls in every script rewritten by a program** | Chosen. One `Cluster`, and four subclasses that only bring their sources and keep the timeouts, thread counts and memory limits of the harness that they replace |
 
-What differs for a script: commands and `sync` always get `GOMAXPROCS=4` and placeholder AWS credentials, where five harnesses passed the machine's environment. Waits poll every 50 ms, where
+What differs for a script: every process gets placeholder AWS credentials, and sources and some commands get `GOMAXPROCS=4`, where five harnesses passed the machine's environment. Waits poll every 50 ms, where
 some polled every 100 ms. In `mirrors/`, "synced" now also requires all replicas.
 
 ## Is it the same check?
 
-All scripts ran against ad0d03ff before any was adapted, 20 at a time on 11 cores of a machine at a load of up to 320 (measured, one run). All 36 open ones showed their bug, and 350 of the other 356 were right.
-Four had been broken by the rewrite, and were repaired: two used the browser, one read a renamed file, and one needed a directory that another user can enter. The other two failed from the load:
-one bounds a sync at 12 s, and one has a race with its own second backup. They were not run against the builds before their fixes.
+All scripts ran against ad0d03ff before any was adapted, 20 at a time on 11 cores of a machine at a load of up to 320 (measured, one run). All 36 open ones showed their bug, and 349 of the other 356 were right.
+Five had been broken by the rewrite, and were repaired: two used the browser, one read a renamed file, one needed a directory that another user can enter, and one timed out because its node had lost cores.
+Of the other two, one bounds a sync at 12 s, and one has a race with its own second backup. The rewritten scripts were not run against the builds before their fixes.
 
 ## After the change of consensus
 

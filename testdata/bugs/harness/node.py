@@ -4,12 +4,14 @@ from typing import Any, Callable, Iterable
 
 from .archive import extract_fixture
 from .client import Endpoint, Status, describe_status, get_local_url, require_json
-from .processes import kill_process, list_children, start_process, stop_process
+from .processes import ALL_CORES, kill_process, list_children, start_process, stop_process
 from .script import WORK_DIRECTORY, allocate_port, create_directory, log, require, require_within, wait_until
 
 
 class Node(Endpoint):
-    def __init__(self, name: str, *flags: object, binary: str | None = None, directory: Path | None = None, worker_count: int = 2) -> None:
+    def __init__(self, name: str, *flags: object, binary: str | None = None, directory: Path | None = None, worker_count: int = 2,
+                 environment: dict[str, str] | None = None) -> None:
+        self.environment = environment
         self.name = name
         self.directory = directory or WORK_DIRECTORY / name
         self.worker_count = worker_count
@@ -20,8 +22,8 @@ class Node(Endpoint):
 
     def start(self, *flags: object, binary: str | None = None) -> None:
         self.flags = flags
-        self.process = start_process(
-            self.name, "sync", "--data", self.directory, "--listen", self.address, "--workers", self.worker_count, *flags, binary=binary)
+        self.process = start_process(self.name, "sync", "--data", self.directory, "--listen", self.address, "--workers", self.worker_count,
+                                     *flags, binary=binary, environment=self.environment)
 
     def start_again(self) -> None:
         """Starts the ended node with its last flags."""
@@ -59,8 +61,8 @@ class Node(Endpoint):
 
 
 def start_node(*flags: object, **options: Any) -> Node:
-    """Starts a node with a unique name."""
-    return Node(create_directory("node-").name + "-data", *flags, **options)
+    """Starts a node with a unique name, which may use every core."""
+    return Node(create_directory("node-").name + "-data", *flags, environment=ALL_CORES, **options)
 
 
 def start_synced_node(*flags: object) -> Node:

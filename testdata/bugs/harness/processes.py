@@ -13,6 +13,7 @@ ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.sta
 ENVIRONMENT.update(
     GOMAXPROCS="4", AWS_EC2_METADATA_DISABLED="true", AWS_ACCESS_KEY_ID="EXAMPLEKEY", AWS_SECRET_ACCESS_KEY="example-secret",
     AWS_CONFIG_FILE=str(WORK_DIRECTORY / "aws-config"), AWS_SHARED_CREDENTIALS_FILE=str(WORK_DIRECTORY / "aws-credentials"))
+ALL_CORES = {"GOMAXPROCS": ""}
 _default_binary = BINARY
 
 
@@ -37,9 +38,9 @@ def spawn_process(command: Iterable[object], log_path: Path | None = None, envir
     return process
 
 
-def start_process(name: str, *arguments: object, binary: str | None = None) -> subprocess.Popen:
+def start_process(name: str, *arguments: object, binary: str | None = None, environment: dict[str, str] | None = None) -> subprocess.Popen:
     """Starts ledgersync, with the log NAME.log."""
-    return spawn_process([binary or _default_binary, *arguments], WORK_DIRECTORY / f"{name}.log")
+    return spawn_process([binary or _default_binary, *arguments], WORK_DIRECTORY / f"{name}.log", environment)
 
 
 def list_children(process: subprocess.Popen) -> dict[int, list[str]]:
@@ -91,7 +92,7 @@ def run_binary(*arguments: object, timeout_seconds: float = 120, check: bool = F
                binary: str | None = None) -> subprocess.CompletedProcess:
     """Runs ledgersync with separate output streams. A timeout is an error of the script."""
     result = subprocess.run([binary or _default_binary, *map(str, arguments)], capture_output=True, text=True, errors="replace",
-                            timeout=timeout_seconds, env=ENVIRONMENT)
+                            timeout=timeout_seconds, env=ENVIRONMENT | ALL_CORES)
     require(not check or result.returncode == 0, f"{arguments[0]} has exit code {result.returncode}, expected 0: {result.stderr[-800:]}")
     return result
 
