@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -91,7 +90,7 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 		case err != nil:
 			return err
 		case reply.IsRemoved:
-			confirmation = string(cluster.RemovalCommitted)
+			confirmation = "The store is removed from the node."
 		case request.CancelDrain != "":
 			confirmation = "The store is not drained."
 		}

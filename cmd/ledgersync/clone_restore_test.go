@@ -42,7 +42,7 @@ func (f *cloneFixture) testStoredTrustedLedger(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(backup, archive.GetCheckpointPath(archive.CategoryLedger, 1087))))
 	flags = append(flags, "--clone-from", backup)
 	syncToTarget(t, directory, status, flags...)
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
+	removeEveryReceipt(t, directory)
 	requireNoError(t, os.Remove(listStoreSegments(t, filepath.Join(directory, "store-0"))[1]))
 	report, _ := syncToTarget(t, directory, status, flags...)
 	requireProvenance(t, report, backup, "1..1050 content_digest")

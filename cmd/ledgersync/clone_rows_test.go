@@ -165,7 +165,7 @@ func prepareUnprovenNode(t *testing.T, source *generatortest.Chain, forge func(*
 	path := listStoreSegments(t, filepath.Join(directory, "store-0"))[2]
 	requireNoError(t, os.WriteFile(path, replayed.WriteSegment(t, ledgers), 0o600))
 	replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest, PendingMergesProvenBy: chain.ProofTrustedFromSource})
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
+	removeEveryReceipt(t, directory)
 	// The name of a segment file ends with its size.
 	requireNoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
 	return directory, arguments

@@ -49,7 +49,7 @@ func (n *runningNode) stopGracefully(t *testing.T) {
 	n.waitForExit()
 }
 
-// The catalog still reports the watermark, and no mirror has the transactions.
+// The node still reports the watermark, and no mirror has the transactions.
 func (f *cloneFixture) testStoreWithOnlySegments(t *testing.T) {
 	directory, hashes := t.TempDir(), "--trusted-hashes="+f.chain.TrustedHashesPath
 	store := filepath.Join(directory, "store-0")
@@ -79,20 +79,27 @@ func (f *cloneFixture) testStoreWithOnlySegments(t *testing.T) {
 	testutil.WaitUntil(t, "the deletion of the found files", func() bool { return len(listStoreSegments(t, filepath.Join(store, "found"))) == 0 })
 }
 
-// Without its catalog, the node compares the stored segments with a mistyped hash.
+// removeEveryReceipt removes the coordinator's disk from the directory of a stopped sync, and the store's copy of what that held.
+func removeEveryReceipt(t *testing.T, directory string) {
+	for _, path := range []string{"coordinator-0", "store-0/receipts", "store-0/summary"} {
+		requireNoError(t, os.RemoveAll(filepath.Join(directory, path)))
+	}
+}
+
+// Without its receipts, the node compares the stored segments with a mistyped hash.
 func (f *cloneFixture) testWrongHashAfterCatalogLoss(t *testing.T) {
 	directory := t.TempDir()
 	store := filepath.Join(directory, "store-0")
 	syncToTarget(t, directory, f.status, "--mirror", f.chain.ArchiveDirectory, f.trustedHash)
 	headers := copyDirectory(t, f.chain.ArchiveDirectory)
 	removeAllBut(t, headers, "ledger", "history", ".well-known")
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
+	removeEveryReceipt(t, directory)
 	arguments := []string{"--mirror", headers, f.trustedHash}
 	wrong := startCommand(t, listSyncArguments(directory, append(arguments, "--trusted-hash", formatLedgerHash(511, chain.Hash{1})))...)
 	testutil.WaitUntil(t, "the contradiction", func() bool { return wrong.hasExited() || len(listStoreSegments(t, store)) < 5 })
 	_ = wrong.Process.Signal(syscall.SIGTERM) // It may have ended.
 	wrong.waitForExit()
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
+	removeEveryReceipt(t, directory)
 	startNodeIn(t, directory, "", arguments...).waitForLedger(t, 1087)
 }
 

@@ -21,6 +21,7 @@ const (
 	exitFailure    = 1
 	exitUsage      = 2
 	exitNoGoodCopy = 3
+	exitNotDurable = 4
 )
 
 // exitError is an error that selects an exit code other than exitFailure.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,14 +20,21 @@ func init() {
 	})
 }
 
+// removalTimeout bounds the removal of lost members, which includes a cold start.
+const removalTimeout = time.Minute
+
 func newStoreAddCommand() *cobra.Command {
+	const confirmation = "The store is a member. Add its name to store_names too, so that it is known even if older disks are restored."
 	return newAdminCommand(&cobra.Command{
 		Use:   "add NAME",
 		Short: "Make a store a member of a running cluster",
 		Long: `Start the store with --name NAME, before or after this command. It then receives its share of the
-segments. The configuration needs no change, and no process needs a restart. A drained store may be added again.`,
+segments. No process needs a restart. A drained store may be added again.
+
+Add NAME to store_names too, at any time. The node then waits for the store even if every other member is restored
+from a copy that was made before it joined.`,
 		Example: "  ledgersync store add --config ledgersync.toml store-3",
-	}, "The store is a member.", func(name string) (protocol.AdminRequest, error) {
+	}, confirmation, func(name string) (protocol.AdminRequest, error) {
 		return protocol.AdminRequest{AddStore: name}, config.CheckName("NAME", name)
 	})
 }
@@ -60,16 +69,18 @@ func newMemberRemoveCommand() *cobra.Command {
 	var target clusterSelector
 	var isLost, isUnsafe bool
 	command := &cobra.Command{
-		Use:   "remove --lost NAME",
+		Use:   "remove --lost NAME...",
 		Short: "Let a cluster start without a store or coordinator that is permanently gone",
 		Long: `After a majority of its voters has restarted, a node waits for every member, since an absent one may
-hold the newest watermark. Status names those. This command states that one of them will not return.
-NAME is a store's name, or a coordinator's name or address. Repeat the command for each lost member.
+hold the newest watermark. Status names those. This command states that they will not return.
+NAME is a store's name, or a coordinator's name or address.
 
 If the lost members held a majority of the votes, the command also needs --unsafe. Make sure that they
-are stopped: if they still run, their clients get a stale watermark. The watermark may fall.`,
+are stopped: if they still run, their clients get a stale watermark. The watermark may fall.
+
+The exit code is 0 once the node runs without them, and 4 if it still waits for another member.`,
 		Example: "  ledgersync member remove --config ledgersync.toml --lost store-2",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if !isLost {
 				return newUsageError("--lost is required, and states that %s is permanently gone; 'ledgersync store drain' removes a running store",
@@ -79,14 +90,15 @@ are stopped: if they still run, their clients get a stale watermark. The waterma
 			if err != nil {
 				return err
 			}
-			ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
+			ctx, cancel := context.WithTimeout(command.Context(), removalTimeout)
 			defer cancel()
-			request := protocol.RemoveLostRequest{Name: arguments[0], IsUnsafe: isUnsafe}
-			outcome, err := cluster.RemoveLostMember(ctx, credentials, membership.CoordinatorAddresses, request)
-			if err != nil {
+			err = cluster.RemoveLostMembers(ctx, credentials, membership.CoordinatorAddresses, arguments, isUnsafe)
+			if errors.Is(err, cluster.ErrRemovalPending) {
+				return &exitError{code: exitNotDurable, err: err}
+			} else if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), outcome)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "The node runs without %s.\n", strings.Join(arguments, ", "))
 			return err
 		},
 	}

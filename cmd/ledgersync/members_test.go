@@ -10,8 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"ledgersync/internal/nodestate"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
@@ -84,6 +86,18 @@ func (c *memberCluster) wipe(names ...string) {
 
 func (c *memberCluster) administer(arguments ...string) *commandProcess {
 	return startCommand(c.t, append(arguments, "--config", c.configPath)...)
+}
+
+// removeLostMembers repeats "member remove" while its cold start has not ended, as on a loaded machine.
+func (c *memberCluster) removeLostMembers(arguments ...string) {
+	c.t.Helper()
+	var removal *commandProcess
+	testutil.WaitUntilWithin(c.t, testTimeout, "the end of the removal", func() bool {
+		removal = c.administer(append([]string{"member", "remove"}, arguments...)...)
+		removal.waitForExit()
+		return removal.ProcessState.ExitCode() != exitNotDurable
+	})
+	removal.requireExit(c.t, exitSuccess)
 }
 
 // waitForStatus polls store-0, and fails the test if any reply has a lower watermark than an earlier one.
@@ -198,31 +212,32 @@ func TestOneCoordinatorReportsStatusWithOneOfTwoStores(t *testing.T) {
 func TestLostMajorityIsRemovedOnlyAsUnsafe(t *testing.T) {
 	t.Parallel()
 	c := newMemberCluster(t, generatortest.Generate(t, 1023, 2), 3)
-	c.start("coordinator-0", "coordinator-1", "coordinator-2", "store-0", "worker-0")
-	c.waitForStatus("every coordinator", func(status *protocol.Status) bool {
-		return len(status.Coordinators) == 3 && status.Coordinators[0].Connected &&
-			status.Coordinators[1].Connected && status.Coordinators[2].Connected
-	})
-	expected := c.waitUntilSynced(3)
-	// The store and two coordinators vote. Those two are lost.
-	var lost []string
-	survivor := ""
-	for _, coordinator := range expected.Coordinators {
-		if strings.Contains(strings.Join(expected.Voters, ","), coordinator.Name) {
-			lost = append(lost, coordinator.Name)
-		} else {
-			survivor = coordinator.Name
-		}
+	lost := []string{"coordinator-0", "coordinator-1"}
+	c.start("store-0", "worker-0")
+	var expected *protocol.Status
+	// On a loaded machine a coordinator can lose its vote just before it is killed. The store's record tells.
+	for voterCount := 0; voterCount < 3; {
+		c.start(lost...)
+		expected = c.waitUntilSynced(3)
+		c.kill(lost...)
+		stored, _, err := nodestate.Read(vfs.OS{}, filepath.Join(c.directory, "store-0"))
+		requireNoError(t, err)
+		voterCount = len(stored.Consensus.Voters)
 	}
-	c.kill("worker-0", lost[0], lost[1], survivor)
-	c.start(survivor)
+	c.kill("worker-0")
+	c.start("coordinator-2")
 	c.waitForRefusal(lost[0], lost[1], "member remove --lost")
 	c.administer("member", "remove", lost[0]).requireExit(t, exitUsage, "--lost is required")
-	c.administer("member", "remove", "--lost", "store-0").requireExit(t, exitFailure)
-	c.administer("member", "remove", "--lost", lost[0]).requireExit(t, exitSuccess)
-	c.administer("member", "remove", "--lost", lost[1]).requireExit(t, exitFailure, "--unsafe")
-	c.waitForRefusal(lost[1])
-	c.administer("member", "remove", "--lost", lost[1], "--unsafe").requireExit(t, exitSuccess)
+	c.administer("member", "remove", "--lost", lost[0]).requireExit(t, exitNotDurable, lost[1])
+	testutil.WaitUntilWithin(t, testTimeout, "the refusal of a lost majority", func() bool {
+		removal := c.administer("member", "remove", "--lost", lost[0], lost[1])
+		if removal.waitForExit(); removal.ProcessState.Success() {
+			t.Fatalf("expected a refusal without --unsafe, actual %s", removal.output.String())
+		}
+		return strings.Contains(removal.output.String(), "--unsafe")
+	})
+	c.waitForRefusal()
+	c.removeLostMembers("--lost", lost[0], "--lost", lost[1], "--unsafe")
 	actual := c.waitForStatus("a status", acceptAnyStatus)
 	if requireSameContent(t, expected, actual); actual.Epoch <= expected.Epoch {
 		t.Errorf("expected an epoch above %d, actual %d", expected.Epoch, actual.Epoch)
@@ -255,7 +270,9 @@ func TestColdStartWaitsForAnAddedStoreAndNotForADrainedOne(t *testing.T) {
 	c.kill(append(running, "store-3")...)
 	c.start(running...)
 	c.waitForRefusal("store-3")
-	c.administer("member", "remove", "--lost", "store-3").requireExit(t, exitSuccess)
+	c.removeLostMembers("--lost", "store-3")
+	c.removeLostMembers("--lost", "store-3") // A repetition changes nothing.
+	c.administer("member", "remove", "--lost", "stor-3").requireExit(t, exitFailure, "stor-3")
 	requireSameContent(t, expected, c.waitUntilSynced(3))
 }
 

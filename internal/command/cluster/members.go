@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,50 +14,79 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// removalCallTimeout bounds the wait for one coordinator, which may itself be the lost member.
-const removalCallTimeout = 5 * time.Second
-
-// Removal describes the outcome of RemoveLostMember to an operator.
-type Removal string
-
-// Outcomes of RemoveLostMember.
 const (
-	RemovalCommitted Removal = "The store is removed from the node."
-	RemovalDeclared  Removal = "The node starts without this member, once every other one is present or removed. " +
-		"Repeat the command if a coordinator restarts before that."
-	RemovalUnneeded Removal = "The node runs and waits for no member. It forgets an absent coordinator by itself."
+	// removalCallTimeout bounds the wait for one coordinator, which may itself be the lost member.
+	removalCallTimeout = 5 * time.Second
+	// coldStartTimeout bounds the wait for the cold start that a removal permits.
+	coldStartTimeout = 10 * time.Second
 )
 
-// RemoveLostMember does what the command "member remove --lost" does. It asks every coordinator, since any may lead the cold start.
-func RemoveLostMember(
-	ctx context.Context, credentials *transport.Credentials, addresses []string, request protocol.RemoveLostRequest,
-) (Removal, error) {
-	reply, err := declareLost(ctx, credentials, addresses, request)
-	switch {
-	case err != nil:
-		return "", err
-	case !reply.HasQuorum:
-		return RemovalDeclared, nil
-	case !reply.IsStore:
-		return RemovalUnneeded, nil
+// ErrRemovalPending reports that the node still has no quorum. Until it has, only the coordinators' memory holds the removal.
+var ErrRemovalPending = errors.New("the removal is not durable yet, and a restart of a coordinator undoes it")
+
+// RemoveLostMembers does what the command "member remove --lost" does. It returns nil only once the node has a quorum, and no store
+// with one of names. The running node forgets an absent coordinator by itself.
+func RemoveLostMembers(ctx context.Context, credentials *transport.Credentials, addresses, names []string, isUnsafe bool) error {
+	for _, name := range names {
+		reply, err := DeclareLost(ctx, credentials, addresses, protocol.RemoveLostRequest{Name: name, IsUnsafe: isUnsafe})
+		if err != nil {
+			return err
+		}
+		_, isCoordinator := parseProcessName(RoleCoordinator, name)
+		if reply.HasQuorum && !reply.IsStore && !isCoordinator && !slices.Contains(addresses, name) {
+			return fmt.Errorf("%.100q is no member, expected the name of a store, or the name or address of a coordinator", name)
+		}
 	}
 	leader := transport.NewLeaderClient(credentials, addresses)
 	defer leader.Close()
-	status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
+	status, err := waitForStatus(ctx, leader)
 	if err != nil {
-		return "", err
+		return fmt.Errorf("%w: %w", ErrRemovalPending, err)
+	}
+	if slices.Contains(names, status.Leader) {
+		return fmt.Errorf("%s is leading, so it is not lost; stop it to remove it", status.Leader)
 	}
 	for _, store := range status.Stores {
-		if store.Name == request.Name && store.Connected {
-			return "", fmt.Errorf("store %s is connected, so it is not lost; remove it with 'ledgersync store drain'", request.Name)
+		if store.Waiting || !slices.Contains(names, store.Name) {
+			continue
+		}
+		if store.Connected {
+			return fmt.Errorf("store %s is connected, so it is not lost; remove it with 'ledgersync store drain'", store.Name)
+		}
+		// The copies of a lost store are gone already.
+		reply, err := administer(ctx, leader, &protocol.AdminRequest{DrainStore: store.Name, DiscardsLastCopies: true})
+		if err != nil {
+			return err
+		}
+		if !reply.IsRemoved {
+			return fmt.Errorf("store %s has just connected, and is draining; 'ledgersync store drain --cancel' keeps it", store.Name)
 		}
 	}
-	// The copies of a lost store are gone already.
-	return RemovalCommitted, administer(ctx, leader, &protocol.AdminRequest{DrainStore: request.Name, DiscardsLastCopies: true})
+	return nil
 }
 
-// declareLost returns the reply of a coordinator with a quorum, or else any refusal, or else any reply.
-func declareLost(
+// waitForStatus returns the first status within coldStartTimeout, or else the last cause for which it was withheld.
+func waitForStatus(ctx context.Context, leader *transport.LeaderClient) (*protocol.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, coldStartTimeout)
+	defer cancel()
+	var cause error
+	for {
+		status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
+		if err == nil {
+			return status, nil
+		}
+		if ctx.Err() == nil || cause == nil {
+			cause = err
+		}
+		if !wait.Sleep(ctx, maxPollInterval) {
+			return nil, cause
+		}
+	}
+}
+
+// DeclareLost tells every coordinator, since any may lead the cold start, that a member is lost.
+// It returns the reply of a coordinator with a quorum, or else any refusal, or else any reply.
+func DeclareLost(
 	ctx context.Context, credentials *transport.Credentials, addresses []string, request protocol.RemoveLostRequest,
 ) (*protocol.RemoveLostReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, removalCallTimeout)
@@ -91,24 +121,25 @@ func declareLost(
 	return accepted, nil
 }
 
-func administer(ctx context.Context, leader *transport.LeaderClient, request *protocol.AdminRequest) error {
-	_, err := transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, leader, protocol.AdministerProcedure, request)
-	return err
+func administer(ctx context.Context, leader *transport.LeaderClient, request *protocol.AdminRequest) (*protocol.AdminReply, error) {
+	return transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, leader, protocol.AdministerProcedure, request)
 }
 
 // AddStore does what the command "store add" does.
 func (c *Cluster) AddStore(ctx context.Context, name string) error {
-	return administer(ctx, c.leader, &protocol.AdminRequest{AddStore: name})
+	_, err := administer(ctx, c.leader, &protocol.AdminRequest{AddStore: name})
+	return err
 }
 
 // DrainStore does what the command "store drain" does.
 func (c *Cluster) DrainStore(ctx context.Context, name string) error {
-	return administer(ctx, c.leader, &protocol.AdminRequest{DrainStore: name})
+	_, err := administer(ctx, c.leader, &protocol.AdminRequest{DrainStore: name})
+	return err
 }
 
-// RemoveLostMember does what the command "member remove --lost" does.
+// RemoveLostMember lets a cold start proceed without the named member. It does not wait for that start.
 func (c *Cluster) RemoveLostMember(ctx context.Context, name string, isUnsafe bool) error {
-	_, err := RemoveLostMember(ctx, c.credentials, c.coordinatorAddresses, protocol.RemoveLostRequest{Name: name, IsUnsafe: isUnsafe})
+	_, err := DeclareLost(ctx, c.credentials, c.coordinatorAddresses, protocol.RemoveLostRequest{Name: name, IsUnsafe: isUnsafe})
 	return err
 }
 
@@ -118,7 +149,7 @@ func (c *Cluster) RemoveLostMember(ctx context.Context, name string, isUnsafe bo
 func (c *Cluster) RemoveRetiredCoordinators(ctx context.Context) {
 	for len(c.directory.retiredCoordinators) > 0 && wait.Sleep(ctx, maxPollInterval) {
 		for _, name := range c.directory.retiredCoordinators {
-			reply, err := declareLost(ctx, c.credentials, c.coordinatorAddresses, protocol.RemoveLostRequest{Name: name, IsUnsafe: true})
+			reply, err := DeclareLost(ctx, c.credentials, c.coordinatorAddresses, protocol.RemoveLostRequest{Name: name, IsUnsafe: true})
 			if err != nil {
 				slog.Debug("a coordinator of an earlier run is not removed yet", "name", name, "error", err)
 			} else if reply.HasQuorum {

@@ -160,6 +160,6 @@ func (n *node) DrainStore(ctx context.Context, name string) error {
 
 func (n *node) RemoveLostMember(ctx context.Context, name string, isUnsafe bool) error {
 	request := protocol.RemoveLostRequest{Name: name, IsUnsafe: isUnsafe}
-	_, err := cluster.RemoveLostMember(ctx, n.credentials.WithDialer(n.client.Dial), n.listAddresses(cluster.RoleCoordinator), request)
+	_, err := cluster.DeclareLost(ctx, n.credentials.WithDialer(n.client.Dial), n.listAddresses(cluster.RoleCoordinator), request)
 	return err
 }
