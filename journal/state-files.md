@@ -56,7 +56,11 @@ No earlier coordinator reads a format version. Renaming `etcd/` would let it sta
 
 `protocol.FormatVersion` stays 2, because it is in every backup's manifest, and backups have not changed.
 
-One promise became narrower. A store of format 1 used to start on a full disk, and raise its version later. A migration needs about 1 MB, which is less than a store keeps free.
+The first version replaced both files, and so did not start on a full disk, where the release did. It now overwrites them. On a full copy-on-write file system the store
+still waits for space; deferring the migration there would leave a directory without an ID unadopted.
+
+The first version also merged the only store of a forked node with the catalog of another, since neither had an ID and their digests agreed up to the catalog's
+watermark. The release refused that by member addresses, and so does the migration now. Two runs of `upgrade` on two machines cannot see it, and rely on the operator's statement.
 
 The drain command of b07d963 timed out in all four attempts under `sync`, and the store stayed, so that release's fixture has no drain.
 
@@ -70,7 +74,7 @@ The drain command of b07d963 timed out in all four attempts under `sync`, and th
 | `TestFailedWritesOfTheAdmissionAreRetried` | `TestNewStoreRetriesItsIdentityWithinOneSession` |
 | `TestBlockedAdmissionDirectoryDoesNotBlockTheDataDisk` | None: there is no second volume. `TestBlockedSyncFailsUploadsAndNamesTheDisk` blocks the only one |
 | `TestDirectoryIsUpgradedOnlyAfterItsAdmission` | `TestDirectoryOfAnotherNodeIsNeverMigrated` |
-| `TestFullDiskDefersTheUpgradeOfTheIdentity` | `TestFullDiskOnlyDelaysTheMigration`, with the narrower promise above |
+| `TestFullDiskDefersTheUpgradeOfTheIdentity` | `TestStoreIsMigratedOnAFullDisk`, narrower on a copy-on-write file system |
 | `TestRecordFencesEpochsAndKeepsTheWatermark` | `TestStoreObeysNoSupersededLeader`. Package consensus refuses a lower watermark |
 | `TestReopenedFileHasAcceptedNoRecord` | `TestStoreWithAnyDiskGivesNoStaleAnswer` |
 | `TestInventoryTellsCopiedFilesFromUploads` | `TestOnlyTheOwnLogProvesTheOriginOfASegment`, `TestUnstitchedSegmentsOfEachReleaseCountAsReceived` |

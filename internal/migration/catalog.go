@@ -230,6 +230,21 @@ func (d *legacyDirectory) importCatalog() error {
 	return replication.Import(replication.Options{FS: d.fileSystem, Directory: d.path, NodeID: d.owner.NodeID, IsCoordinator: true}, contents)
 }
 
+// computeDigests returns the content digests of the checkpoints that have a receipt.
+func (c *legacyCatalog) computeDigests() (digests digestList) {
+	var digest chain.Hash
+	for _, receipt := range c.receipts {
+		if receipt.Range.First.CheckpointIndex() != len(digests) {
+			break
+		}
+		for _, running := range receipt.CheckpointDigests {
+			digest = chain.ComputeContentDigest(digest, running)
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}
+
 // convertTail returns what the catalog knows of the stitched ledgers that have no receipt yet.
 func (m *legacyMetadata) convertTail() protocol.Tail {
 	return protocol.Tail{

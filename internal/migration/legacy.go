@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -59,6 +60,8 @@ type legacyDirectory struct {
 	owner  nodestate.Owner
 	chain  *protocol.Identity // nil if unknown
 	record legacyRecord
+	// generation counts the writes of a store's record file.
+	generation uint64
 	// reported is a ledger that a store knew to be reported.
 	reported chain.Sequence
 	// catalog is nil for a store.
@@ -123,20 +126,19 @@ func (d *legacyDirectory) readIdentity() (isLegacy bool, _ error) {
 
 // decodeStoreRecord reads the newest of payloads, and reports whether they are of an earlier format.
 func (d *legacyDirectory) decodeStoreRecord(payloads [][]byte) bool {
-	var newestGeneration uint64
 	for _, payload := range payloads {
 		var state struct {
 			Generation uint64 // absent from format 3
 			Record     legacyRecord
 			Reported   chain.Sequence
 		}
-		if json.Unmarshal(payload, &state) == nil && state.Generation > newestGeneration {
-			newestGeneration = state.Generation
+		if json.Unmarshal(payload, &state) == nil && state.Generation > d.generation {
+			d.generation = state.Generation
 			d.record = state.Record
 			d.reported = state.Reported
 		}
 	}
-	return newestGeneration > 0
+	return d.generation > 0
 }
 
 // hasData reports whether the directory has been part of a node.
@@ -189,8 +191,16 @@ func (d *legacyDirectory) writeIdentity() error {
 	return nodestate.WriteIdentity(d.fileSystem, d.path, d.owner, d.getStoreChain())
 }
 
+// writeRecord overwrites a store's slots, so it needs no free space. The slots of the newest generation
+// are last: while any slot has the earlier format, that generation is among them, and the migration runs again.
 func (d *legacyDirectory) writeRecord() error {
-	return nodestate.WriteRecord(d.fileSystem, d.path, nodestate.Snapshot{
-		Owner: d.owner, Chain: d.getStoreChain(), Consensus: d.convertState(), Committed: d.reported, WriteCount: 1,
-	})
+	// Some releases left the file public, although its URLs may hold credentials. This fails if it is absent or in memory.
+	_ = os.Chmod(filepath.Join(d.path, nodestate.RecordFileName), 0o600)
+	snapshot := nodestate.Snapshot{Owner: d.owner, Chain: d.getStoreChain(), Consensus: d.convertState(), Committed: d.reported}
+	for _, snapshot.WriteCount = range []uint64{d.generation + 1, d.generation + 2} {
+		if err := nodestate.WriteRecord(d.fileSystem, d.path, snapshot); err != nil {
+			return err
+		}
+	}
+	return nil
 }

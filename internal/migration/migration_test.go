@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -187,15 +188,12 @@ func TestDirectoryOfAnotherNodeIsNeverMigrated(t *testing.T) {
 			if err := AdoptDirectory(vfs.OS{}, path, "other", []string{"other-store"}); !IsRefusal(err) {
 				t.Errorf("upgrade of %s with other stores: expected a refusal, actual %v", path, err)
 			}
-		}
-		if err := AdoptDirectory(vfs.OS{}, paths[1], "other"+chainSeparator+"00000000", node.StoreNames); !IsRefusal(err) {
-			t.Errorf("upgrade with the ID of another chain: expected a refusal, actual %v", err)
+			if err := AdoptDirectory(vfs.OS{}, path, "other"+chainSeparator+"00000000", node.StoreNames); !IsRefusal(err) {
+				t.Errorf("upgrade of %s with the ID of another chain: expected a refusal, actual %v", path, err)
+			}
 		}
 		if _, _, err := OpenDirectory(vfs.OS{}, paths[1], getOwner(node.NodeID, paths[0])); !errors.Is(err, nodestate.ErrOtherNode) {
 			t.Errorf("coordinator on a store's directory: expected ErrOtherNode, actual %v", err)
-		}
-		if _, err := InspectNode(vfs.OS{}, append(paths, filepath.Join(directory, "node", "store-0"))); IsRefusal(err) != release.HasNodeID {
-			t.Errorf("two nodes of one chain: expected a refusal only with node IDs, actual %v", err)
 		}
 		if !maps.Equal(files, readFiles(t, directory)) {
 			t.Error("a refused directory has changed")
@@ -213,6 +211,7 @@ func TestMigrationSurvivesPowerLossAtEveryWrite(t *testing.T) {
 					return nil, err
 				}
 				snapshot, err := openSnapshot(fileSystem, path, node.NodeID)
+				snapshot.WriteCount = 0 // The last write only repeats the record.
 				_, receivedIDs, _ := statefile.OpenSegmentIDLog(fileSystem, path, statefile.ReceivedFileName, node.NodeID)
 				replica := replication.Open(replication.Options{FS: fileSystem, Directory: path, NodeID: node.NodeID, IsCoordinator: true})
 				return []any{snapshot, receivedIDs, replica.GetContents()}, err
@@ -236,22 +235,44 @@ func TestMigrationSurvivesPowerLossAtEveryWrite(t *testing.T) {
 	})
 }
 
-func TestFullDiskOnlyDelaysTheMigration(t *testing.T) {
+func TestStoreIsMigratedOnAFullDisk(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, _ migrationtest.Release, directory string) {
-		paths := listMemberDirectories(t, filepath.Join(directory, "node"))
-		node := inspectNode(t, paths...)
-		for _, path := range paths[:2] {
+		path := filepath.Join(directory, "node", "store-0")
+		node := inspectNode(t, path)
+		// A copy-on-write file system refuses an overwrite too, and the migration then waits for space.
+		for suffix, isMigrated := range map[string]bool{vfs.TemporarySuffix: true, "": false} {
 			fileSystem := copyToMemory(t, path)
-			fileSystem.SetCapacity(0)
-			if err := AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames); !vfs.IsDiskFull(err) {
-				t.Fatalf("%s: expected a full disk, actual %v", path, err)
+			fileSystem.SetFault(func(operation, path string) error {
+				if operation == "write" && strings.HasSuffix(path, suffix) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			if !isMigrated {
+				if err := AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames); !vfs.IsDiskFull(err) {
+					t.Fatalf("expected a full disk, actual %v", err)
+				}
+				fileSystem.SetFault(nil)
 			}
-			fileSystem.SetCapacity(1 << 20)
 			requireNoError(t, AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames))
 			snapshot, err := openSnapshot(fileSystem, path, node.NodeID)
 			if err != nil || snapshot.Consensus.Record.Watermark != node.Record.Watermark {
-				t.Fatalf("%s: expected the watermark %+v, actual %+v, error %v", path, node.Record.Watermark, snapshot, err)
+				t.Fatalf("expected the watermark %+v, actual %+v, error %v", node.Record.Watermark, snapshot, err)
 			}
+			requireNoMixedFormats(t, fileSystem, path)
+		}
+	})
+}
+
+func TestOnlyStoreOfAnotherNodeIsNotMergedWithACatalog(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, release migrationtest.Release, directory string) {
+		catalog, stores := filepath.Join(directory, "cluster", "coordinator-0"), listMemberDirectories(t, filepath.Join(directory, "node"))[1:]
+		if _, err := InspectNode(vfs.OS{}, []string{catalog, stores[0]}); !IsRefusal(err) {
+			t.Errorf("a store that is ahead of the catalog: expected a refusal, actual %v", err)
+		}
+		// Without node IDs this looks like a restored catalog of sync, whose stores have new addresses in each run.
+		if _, err := InspectNode(vfs.OS{}, append(stores, catalog)); IsRefusal(err) != release.HasNodeID {
+			t.Errorf("stores that confirm each other: expected a refusal only with node IDs, actual %v", err)
 		}
 	})
 }

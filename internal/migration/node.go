@@ -73,7 +73,10 @@ func InspectNode(fileSystem vfs.FS, paths []string) (Node, error) {
 			node.StoreNames = append(node.StoreNames, store.Name)
 		}
 	}
-	if node.NodeID == "" && merged.hasLegacyData {
+	if node.NodeID == "" && len(merged.legacy) > 0 {
+		if err := checkUnconfirmedStores(merged.legacy); err != nil {
+			return Node{}, err
+		}
 		node.NodeID = rand.Text()
 		node.IsGenerated = true
 		if fingerprint := computeChainFingerprint(merged.digests); fingerprint != "" {
@@ -85,11 +88,12 @@ func InspectNode(fileSystem vfs.FS, paths []string) (Node, error) {
 
 // mergedNode combines the descriptions of directories.
 type mergedNode struct {
-	nodeID        string
-	newest        consensus.State
-	chain         *protocol.Identity
-	digests       digestList // the longest
-	hasLegacyData bool
+	nodeID  string
+	newest  consensus.State
+	chain   *protocol.Identity
+	digests digestList // the longest
+	// legacy holds the directories of an earlier format that have data.
+	legacy []*legacyDirectory
 }
 
 // add returns an error if current contradicts the earlier directories.
@@ -104,8 +108,8 @@ func (m *mergedNode) add(current description) error {
 			return err
 		}
 	}
-	if current.legacy != nil {
-		m.hasLegacyData = m.hasLegacyData || current.legacy.hasData()
+	if current.legacy != nil && current.legacy.hasData() {
+		m.legacy = append(m.legacy, current.legacy)
 		if err := m.addDigests(current.legacy.readDigests()); err != nil {
 			return err
 		}
@@ -129,6 +133,41 @@ func (m *mergedNode) addDigests(digests digestList) error {
 		m.digests = digests
 	}
 	return nil
+}
+
+// checkUnconfirmedStores refuses a store without a node ID that is ahead of every catalog, unless another directory has one of its members
+// at the same address. A catalog was written before the stores, so either that store is another node's or the catalogs were restored.
+func checkUnconfirmedStores(directories []*legacyDirectory) error {
+	var catalogs []*legacyDirectory
+	for _, directory := range directories {
+		if directory.catalog != nil && len(directory.record.Members) > 0 {
+			catalogs = append(catalogs, directory)
+		}
+	}
+	if len(catalogs) == 0 {
+		return nil
+	}
+	for _, store := range directories {
+		if slices.ContainsFunc(catalogs, store.isCoveredBy) || slices.ContainsFunc(directories, store.isConfirmedBy) {
+			continue
+		}
+		return fmt.Errorf("%s: %w, or %s is an old copy: the store is ahead, at ledger %d, and they have no member address in common; "+
+			"move the wrong directory away", store.path, nodestate.ErrOtherNode, catalogs[0].path, store.record.Watermark.Ledger)
+	}
+	return nil
+}
+
+// isCoveredBy reports whether d has nothing that a cold start would prefer to other.
+func (d *legacyDirectory) isCoveredBy(other *legacyDirectory) bool {
+	if d.record.Watermark.Ledger > other.record.Watermark.Ledger {
+		return false
+	}
+	return comparePositions(d.convertState().Position, other.convertState().Position) <= 0
+}
+
+func (d *legacyDirectory) isConfirmedBy(other *legacyDirectory) bool {
+	isShared := func(member protocol.Member) bool { return slices.Contains(other.record.Members, member) }
+	return d != other && slices.ContainsFunc(d.record.Members, isShared)
 }
 
 func comparePositions(a, b consensus.Position) int {

@@ -9,6 +9,7 @@ import (
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/store/statefile"
 )
@@ -16,10 +17,14 @@ import (
 // digestList holds the content digest of each checkpoint.
 type digestList []chain.Hash
 
-// readDigests returns the digests up to the watermark, as far as they can be read. A coordinator has none.
-func (d *legacyDirectory) readDigests() digestList {
-	log, _ := statefile.OpenDigestLog(d.fileSystem, d.path) // After an error it is empty.
-	digests := log.ListDigests()
+// readDigests returns the digests up to the watermark, as far as they can be read.
+func (d *legacyDirectory) readDigests() (digests digestList) {
+	if d.catalog != nil {
+		digests = d.catalog.computeDigests()
+	} else {
+		log, _ := statefile.OpenDigestLog(d.fileSystem, d.path) // After an error it is empty.
+		digests = log.ListDigests()
+	}
 	return digests[:min(len(digests), (int(d.record.Watermark.Ledger)+1)/chain.CheckpointLedgers)]
 }
 
@@ -52,7 +57,11 @@ func (d *legacyDirectory) writeReceivedIDs() error {
 	for _, file := range segmentstore.ListSegmentFiles(d.fileSystem, d.path) {
 		ids = append(ids, chain.SegmentID{Range: file.Range, Digest: file.Digest})
 	}
-	return statefile.WriteSegmentIDs(d.fileSystem, d.path, statefile.ReceivedFileName, d.owner.NodeID, ids)
+	err := statefile.WriteSegmentIDs(d.fileSystem, d.path, statefile.ReceivedFileName, d.owner.NodeID, ids)
+	if vfs.IsDiskFull(err) {
+		return nil // The store must still serve. Its unstitched segments are then proven or replayed again.
+	}
+	return err
 }
 
 func (d *legacyDirectory) removeAdmissionFiles() error {

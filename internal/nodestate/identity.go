@@ -3,6 +3,7 @@ package nodestate
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
@@ -50,12 +51,32 @@ func ReadIdentity(fileSystem vfs.FS, directory string) (Identity, error) {
 	return identity, nil
 }
 
-// WriteIdentity durably replaces the identity file of directory. identity may be nil.
+// WriteIdentity durably replaces the identity file of directory. identity may be nil. On a full disk it overwrites
+// an existing file, which needs no further block. That is not atomic, but the checksum detects a torn write.
 func WriteIdentity(fileSystem vfs.FS, directory string, owner Owner, identity *protocol.Identity) error {
 	content, err := json.MarshalIndent(Identity{FormatVersion: FormatVersion, Owner: owner, Chain: identity}, "", "  ")
 	if err != nil {
 		return err
 	}
-	body := bytes.TrimSuffix(content, []byte("\n}"))
-	return vfs.WriteFile(fileSystem, filepath.Join(directory, IdentityFileName), appendChecksum(body))
+	content = appendChecksum(bytes.TrimSuffix(content, []byte("\n}")))
+	path := filepath.Join(directory, IdentityFileName)
+	err = vfs.WriteFile(fileSystem, path, content)
+	if vfs.IsDiskFull(err) && overwriteFile(fileSystem, path, content) {
+		return nil
+	}
+	return err
+}
+
+// overwriteFile reports whether it has durably replaced the content of an existing file that was no longer.
+func overwriteFile(fileSystem vfs.FS, path string, content []byte) bool {
+	previous, err := vfs.ReadFile(fileSystem, path)
+	if err != nil || len(previous) > len(content) {
+		return false
+	}
+	file, err := fileSystem.OpenReadWrite(path)
+	if err != nil {
+		return false
+	}
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Sync(), file.Close()) == nil
 }
