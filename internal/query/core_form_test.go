@@ -61,6 +61,22 @@ func TestEveryRouteServesTheMetaVersionOfTheProtocol(t *testing.T) {
 	}
 }
 
+// Large ledgers are converted in the background, and the empty ones after them are not.
+func TestLargeAndSmallLedgersAreServedInOrder(t *testing.T) {
+	t.Parallel()
+	linked, last := linkRealLedgers(t)
+	node := startNode(t, nodeOptions{source: linked, watermark: last + 2})
+	stream := node.sendRequest(http.MethodGet, fmt.Sprintf("/v1/meta?from=%d&to=%d", last-2, last+2), "").body
+	for expected := last - 2; expected <= last+2; expected++ {
+		record, rest, err := archive.SplitRecord(stream)
+		requireNoError(t, err)
+		if actual, err := xdr.LedgerCloseMetaView(record).LedgerSequence(); err != nil || chain.Sequence(actual) != expected {
+			t.Fatalf("expected ledger %d, actual %d and error %v", expected, actual, err)
+		}
+		stream = rest
+	}
+}
+
 func formatPageRequest(method string, first chain.Sequence, limit int, format string) string {
 	return fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":{"startLedger":%d,"pagination":{"limit":%d},"xdrFormat":%q}}`,
 		method, first, limit, format)

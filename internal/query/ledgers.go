@@ -27,17 +27,18 @@ type ledgerReply struct {
 	TransactionCount int            `json:"transaction_count"`
 	ledger           *reader.Ledger
 	coreMeta         []byte
-	convertedBytes   int64 // the memory of coreMeta, unless that is the ledger's own
+	converter        *ledgermeta.Converter // holds coreMeta until write, unless that is the ledger's own
 }
 
 // write encodes the XDR while it sends it, so that a slow client holds only the ledger, which the cache may share.
 // Write errors are ignored: they occur only if the client has gone.
 func (r *ledgerReply) write(writer *replyWriter) {
+	defer r.converter.Release()
 	fields := []itemField{
 		{name: "header_xdr", value: r.ledger.Header}, {name: "transactions_xdr", value: r.ledger.Transactions},
 		{name: "results_xdr", value: r.ledger.Results}, {name: "meta_xdr", value: r.coreMeta},
 	}
-	writer.Resize(requestBytes + writeBlockBytes + r.ledger.GetMemoryBytes() + r.convertedBytes)
+	writer.Resize(requestBytes + writeBlockBytes + r.ledger.GetMemoryBytes() + int64(r.converter.GetBufferBytes()))
 	startJSON(writer, http.StatusOK)
 	buffered := pageBuffers.Get().(*bufio.Writer)
 	buffered.Reset(writer)
@@ -80,7 +81,7 @@ func (h *Handler) describeLedger(ctx context.Context, sequence chain.Sequence) (
 	if err != nil {
 		return nil, err
 	}
-	var converter ledgermeta.Converter
+	converter := ledgermeta.AcquireConverter()
 	coreMeta, err := converter.ConvertToCoreForm(ledger.Meta)
 	if err != nil {
 		return nil, err
@@ -88,7 +89,7 @@ func (h *Handler) describeLedger(ctx context.Context, sequence chain.Sequence) (
 	digest, err := h.backend.GetContentDigest(ctx, ledger)
 	return &ledgerReply{
 		Sequence: sequence, Hash: ledger.Hash, ClosedAt: formatTime(ledger.CloseTime), ContentDigest: digest, TransactionCount: archive.CountResults(ledger.Results),
-		ledger: ledger, coreMeta: coreMeta, convertedBytes: int64(converter.GetBufferBytes()),
+		ledger: ledger, coreMeta: coreMeta, converter: converter,
 	}, err
 }
 

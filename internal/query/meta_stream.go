@@ -7,7 +7,6 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgermeta"
 )
 
 // maxStreamedLedgers bounds one request for meta.
@@ -31,17 +30,12 @@ func (h *Handler) serveMeta(_ context.Context, writer *replyWriter, request *htt
 	}
 	// The stream may outlast the request timeout. Each read and each write is bounded.
 	return writeDelimitedStream(writer, request, http.Header{"Content-Type": {"application/octet-stream"}}, func(output io.Writer) error {
-		var converter ledgermeta.Converter
-		for ledger, err := range h.backend.ReadAllLedgers(request.Context(), ledgers) {
-			var meta []byte
+		for ledger, err := range h.readCoreLedgers(request.Context(), ledgers) {
 			if err == nil {
-				meta, err = converter.ConvertToCoreForm(ledger.Meta)
+				_, err = output.Write(archive.AppendRecordMark(nil, len(ledger.coreMeta)))
 			}
 			if err == nil {
-				_, err = output.Write(archive.AppendRecordMark(nil, len(meta)))
-			}
-			if err == nil {
-				_, err = output.Write(meta)
+				_, err = output.Write(ledger.coreMeta)
 			}
 			if err != nil {
 				return err

@@ -115,13 +115,8 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 	}
 	last := chain.Sequence(min(uint64(first)+uint64(page.limit.itemCount)-1, uint64(watermark.Ledger))) // below first at the tip
 	formatter := &xdrFormatter{isJSON: request.Format == rpc.FormatJSON}
-	var ledger *reader.Ledger
-	var converter ledgermeta.Converter
-	for ledger, err = range h.backend.ReadAllLedgers(ctx, chain.Range{First: first, Last: last}) {
-		var meta []byte
-		if err == nil {
-			meta, err = converter.ConvertToCoreForm(ledger.Meta)
-		}
+	var ledger *coreLedger
+	for ledger, err = range h.readCoreLedgers(ctx, chain.Range{First: first, Last: last}) {
 		if err != nil {
 			break
 		}
@@ -129,10 +124,11 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 		var fields []itemField
 		if formatter.isJSON {
 			_, item.LedgerHeaderJSON = formatter.formatValue(xdrjson.LedgerHeaderHistoryEntry, ledger.Header)
-			_, item.LedgerMetadataJSON = formatter.formatValue(xdrjson.LedgerCloseMeta, meta)
+			_, item.LedgerMetadataJSON = formatter.formatValue(xdrjson.LedgerCloseMeta, ledger.coreMeta)
 		} else {
-			fields = []itemField{{name: "headerXdr", value: ledger.Header}, {name: "metadataXdr", value: meta}}
-			page.writer.Resize(writeBlockBytes + scanBatchBytes + int64(len(ledger.Meta)+len(ledger.Results)+converter.GetBufferBytes()))
+			fields = []itemField{{name: "headerXdr", value: ledger.Header}, {name: "metadataXdr", value: ledger.coreMeta}}
+			convertedBytes := 2 * ledger.converter.GetBufferBytes() // with the next ledger
+			page.writer.Resize(writeBlockBytes + scanBatchBytes + int64(len(ledger.Meta)+len(ledger.Results)+convertedBytes))
 		}
 		if err = formatter.err; err != nil || !page.addItem(ctx, &rpcLedger{LedgerInfo: item}, fields...) {
 			break

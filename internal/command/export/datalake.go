@@ -138,9 +138,10 @@ type digestChain struct {
 
 // addLedger takes meta in the core form, or in the canonical form as an earlier release serves and exports it. It returns the core form.
 func (d *digestChain) addLedger(meta []byte) (coreMeta []byte, _ error) {
+	coreMeta = meta
 	canonical, err := d.converter.RevertToCanonicalForm(meta)
-	if err == nil {
-		coreMeta, err = ledgermeta.ConvertToCoreForm(canonical)
+	if err == nil && bytes.Equal(meta, canonical) {
+		coreMeta, err = ledgermeta.ConvertToCoreForm(meta)
 	}
 	var hash chain.Hash
 	if err == nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -79,8 +80,19 @@ func ConvertToCoreForm(canonical []byte) ([]byte, error) {
 // Converter converts ledgers between the two forms in one buffer. A result is valid until the next call, and may alias the input.
 type Converter struct{ buffer encoder }
 
-// GetBufferBytes returns the memory that c holds.
-func (c *Converter) GetBufferBytes() int { return cap(c.buffer) }
+var converters = sync.Pool{New: func() any { return new(Converter) }}
+
+// AcquireConverter returns a Converter with the buffer of a released one, since a new buffer costs as much as the conversion.
+func AcquireConverter() *Converter { return converters.Get().(*Converter) }
+
+// Release ends the use of c and of its last result.
+func (c *Converter) Release() {
+	c.buffer = c.buffer[:0]
+	converters.Put(c)
+}
+
+// GetBufferBytes returns the memory of the last converted ledger.
+func (c *Converter) GetBufferBytes() int { return len(c.buffer) }
 
 // ConvertToCoreForm is the function ConvertToCoreForm.
 func (c *Converter) ConvertToCoreForm(canonical []byte) ([]byte, error) {
