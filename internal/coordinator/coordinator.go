@@ -38,7 +38,7 @@ type server struct {
 	// stop ends Run with an error that a new leadership cannot fix.
 	stop context.CancelCauseFunc
 
-	// Only the goroutine of runLeaderships uses these fields.
+	// Only one leadership at a time uses these fields.
 	restart restartState
 	hasLed  bool
 	// resignationCount is the number of resignations since this coordinator last led with enough stores and workers.
