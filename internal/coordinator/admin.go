@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"ledgersync/internal/wire/protocol"
 )
@@ -21,9 +24,19 @@ func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest)
 	if request.AddStore+request.DrainStore+request.CancelDrain != "" {
 		ready = l.working
 	}
+	startTime := time.Now()
 	if err := l.awaitState(ctx, ready); err != nil {
 		return nil, err
 	}
+	// The read has measured the link to the voters, and a commit takes about two such round trips.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	overdue := time.AfterFunc(reportableWait+4*time.Since(startTime), func() {
+		if err := l.checkVotersCanWrite(); err != nil {
+			cancel(err)
+		}
+	})
+	defer overdue.Stop()
 	l.mutex.Lock()
 	change, err := l.planChange(request)
 	l.mutex.Unlock()
@@ -36,6 +49,25 @@ func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest)
 	}
 	l.runStep() // The next status shows the change.
 	return &protocol.AdminReply{IsRemoved: request.DrainStore != "" && !record.IsMember(request.DrainStore)}, nil
+}
+
+// checkVotersCanWrite returns a refusal that names the voters whose disks delay a commit, if there are any.
+func (l *leader) checkVotersCanWrite() error {
+	status, _ := l.member.GetStatus()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var failing []string
+	for _, voter := range status.Voters {
+		name, isStore := strings.CutPrefix(voter, storePrefix)
+		hasProblem := slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.HasPrefix(problem, voter+" ") })
+		if store := l.stores.members[name]; hasProblem || isStore && store != nil && store.HasFailingDisk {
+			failing = append(failing, voter)
+		}
+	}
+	if 2*len(failing) < len(status.Voters) {
+		return nil
+	}
+	return newRefusal("the change is not committed yet, since the disks of the voters %q fail; repair them, and repeat the command", failing)
 }
 
 // planChange returns a refusal, or an error after which the caller tries again.

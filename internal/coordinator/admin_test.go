@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -15,8 +16,9 @@ func TestUncommittedReplicaCountDeletesNoCopy(t *testing.T) {
 		countCopies := func() int { return stores[0].countSegments() + stores[1].countSegments() }
 		setRecordsStuck(true, stores...)
 		change := protocol.SettingsChange{Replicas: 1}
-		if err := n.administer(protocol.AdminRequest{ChangeSettings: &change}); err == nil || countCopies() != 8 {
-			t.Fatalf("expected an error and 8 copies, actual %v and %d", err, countCopies())
+		requireErrorText(t, n.administer(protocol.AdminRequest{ChangeSettings: &change}), "store store-b")
+		if time.Sleep(lateDuration); countCopies() != 8 {
+			t.Fatalf("copies: expected 8, actual %d", countCopies())
 		}
 		setRecordsStuck(false, stores...)
 		n.waitForWatermark(255)
