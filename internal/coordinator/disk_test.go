@@ -88,3 +88,20 @@ func TestLeaderWithAFailingDiskFinishesTheSync(t *testing.T) {
 		})
 	}
 }
+
+func TestFullDiskOfACoordinatorIsAnErrorUntilItHasSpace(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newReplicatedNode(t)
+		for _, c := range n.coordinators {
+			c.disk.SetCapacity(1)
+		}
+		n.finishSync(1, stores)
+		for _, c := range n.coordinators {
+			n.waitForProblem(protocol.PartyLocalDisk, "coordinator "+c.name+" cannot write")
+		}
+		for _, c := range n.coordinators {
+			c.disk.SetCapacity(1 << 30)
+		}
+		n.waitForStatus("the errors end", func(status *protocol.Status) bool { return len(status.Errors) == 0 })
+	})
+}

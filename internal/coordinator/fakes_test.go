@@ -167,6 +167,9 @@ func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreRe
 }
 
 func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreCommand) error {
+	if command.Epoch == 0 {
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if command.Inventory != nil {

@@ -147,7 +147,11 @@ func (n *testNode) startProcess(host string, task func(context.Context, net.List
 	stop, done := startTask(n.T, func(ctx context.Context) error {
 		defer process.Kill()
 		defer context.AfterFunc(ctx, process.Kill)()
-		return task(dial.WithFunc(ctx, process.Dial), listener, credentials)
+		err := task(dial.WithFunc(ctx, process.Dial), listener, credentials)
+		if ctx.Err() != nil && errors.Is(err, net.ErrClosed) {
+			return nil // The kill has closed the listener before the task saw its context end.
+		}
+		return err
 	})
 	return testProcess{process: process, stop: stop, done: done}
 }

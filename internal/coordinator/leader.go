@@ -159,7 +159,7 @@ func (l *leader) startOwnReplica() (stop func()) {
 	stopping, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
-		l.replicas.writeOwnReplica(l.replica, stopping)
+		l.replicas.writeOwnReplica(l.options.Name, l.replica, stopping)
 	}()
 	return func() {
 		l.mutex.Lock()

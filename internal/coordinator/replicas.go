@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"ledgersync/internal/replication"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
 
@@ -28,6 +31,8 @@ type replicaSet struct {
 	stores, coordinators map[string]*replicaSession
 	// coordinatorNames is replication.Summary.CoordinatorNames.
 	coordinatorNames map[string]string
+	// failures holds the errors of the coordinators' disks by name. A store reports its own.
+	failures map[string]protocol.Problem
 	// wakeOwn wakes writeOwnReplica.
 	wakeOwn wait.Signal
 }
@@ -42,7 +47,7 @@ type replicaSession struct {
 func newReplicaSet(h *hub, source *replication.Source) *replicaSet {
 	return &replicaSet{
 		hub: h, source: source, stores: map[string]*replicaSession{}, coordinators: map[string]*replicaSession{},
-		coordinatorNames: map[string]string{}, wakeOwn: wait.NewSignal(),
+		coordinatorNames: map[string]string{}, failures: map[string]protocol.Problem{}, wakeOwn: wait.NewSignal(),
 	}
 }
 
@@ -100,9 +105,32 @@ func (s *replicaSession) getSessions() map[string]*replicaSession {
 }
 
 func (s *replicaSession) applyReport(_ time.Time, report *replication.Report) {
-	if s.peer.ApplyReport(report) {
-		s.wake.Notify()
+	if !s.peer.ApplyReport(report) {
+		return
 	}
+	if s.hello.IsCoordinator {
+		s.replicas.updateFailure(s.hello.Name, s.peer.GetFailure())
+	}
+	s.wake.Notify()
+}
+
+// updateFailure sets the error of the disk of the coordinator name, which is empty if that works.
+func (s *replicaSet) updateFailure(name, failure string) {
+	if failure == "" {
+		delete(s.failures, name)
+		return
+	}
+	s.failures[name] = protocol.Problem{
+		Party: protocol.PartyLocalDisk, Source: name, Time: cmp.Or(s.failures[name].Time, time.Now()),
+		Message: fmt.Sprintf("coordinator %s cannot write its copy of the receipts and anchors; free or repair its disk: %s", name, failure),
+	}
+}
+
+func (s *replicaSet) listProblems() (problems []protocol.Problem) {
+	for _, name := range slices.Sorted(maps.Keys(s.failures)) {
+		problems = append(problems, s.failures[name])
+	}
+	return problems
 }
 
 func (s *replicaSession) buildCommand() *replication.Command { return s.peer.BuildCommand(time.Now()) }
@@ -111,6 +139,9 @@ func (s *replicaSession) disconnect(time.Time, error) {
 	if sessions := s.getSessions(); sessions[s.hello.Name] == s {
 		delete(sessions, s.hello.Name)
 		s.replicas.selectSummaryStores()
+		if s.hello.IsCoordinator {
+			s.replicas.updateFailure(s.hello.Name, "") // Its absence is the error now.
+		}
 	}
 }
 
@@ -152,7 +183,7 @@ func (s *replicaSet) isSettled(now time.Time, storeCount int, hasSummary bool) b
 }
 
 // writeOwnReplica is the session of the leader's own replica. It executes one more command after stop is closed.
-func (s *replicaSet) writeOwnReplica(replica *replication.Replica, stop <-chan struct{}) {
+func (s *replicaSet) writeOwnReplica(name string, replica *replication.Replica, stop <-chan struct{}) {
 	s.mutex.Lock()
 	peer := s.source.NewPeer(replica.GetReport(), true)
 	s.mutex.Unlock()
@@ -171,6 +202,7 @@ func (s *replicaSet) writeOwnReplica(replica *replication.Replica, stop <-chan s
 		report := replica.ApplyCommand(s.ctx, command)
 		s.mutex.Lock()
 		peer.ApplyReport(report)
+		s.updateFailure(name, peer.GetFailure())
 		s.mutex.Unlock()
 	}
 }

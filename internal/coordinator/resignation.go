@@ -12,13 +12,11 @@ import (
 const (
 	minResignationDelay = 3 * time.Second
 	maxResignationDelay = 10 * time.Minute
-	// storeSilenceDelay is how long a store sends nothing before it counts as cut off.
-	storeSilenceDelay = time.Second
 )
 
 // checkReachability returns an error that ends the term if another coordinator should try to lead.
 func (l *leader) checkReachability(now time.Time) error {
-	shortage := l.describeShortage(now)
+	shortage := l.describeShortage()
 	if shortage == "" && l.workers.isScheduling {
 		l.resignationCount = 0
 	}
@@ -38,12 +36,12 @@ func (l *leader) checkReachability(now time.Time) error {
 }
 
 // describeShortage returns which absent processes keep the watermark from advancing, or "".
-func (l *leader) describeShortage(now time.Time) string {
-	responsiveCount, memberCount := l.stores.countResponsive(now), len(l.stores.members)
+func (l *leader) describeShortage() string {
+	connectedCount, memberCount := l.stores.countConnected(), len(l.stores.members)
 	// An absent store matters if new segments cannot get their replicas, or if it may hold the only copies of stitched ones.
-	needsStores := responsiveCount < l.nodeSettings.Replicas || !l.prefix.unavailable.IsEmpty()
-	if needsStores && responsiveCount < memberCount {
-		return fmt.Sprintf("only %d of the %d stores have reached this leader", responsiveCount, memberCount)
+	needsStores := connectedCount < l.nodeSettings.Replicas || !l.prefix.unavailable.IsEmpty()
+	if needsStores && connectedCount < memberCount {
+		return fmt.Sprintf("only %d of the %d stores have reached this leader", connectedCount, memberCount)
 	}
 	needsWorker := l.network != nil || l.condition.hasWork
 	if needsWorker && len(l.workers.sessions) == 0 {
@@ -52,9 +50,9 @@ func (l *leader) describeShortage(now time.Time) string {
 	return ""
 }
 
-func (s *storeSet) countResponsive(now time.Time) (count int) {
+func (s *storeSet) countConnected() (count int) {
 	for name := range s.members {
-		if session := s.getSession(name); session != nil && now.Sub(session.reportTime) < storeSilenceDelay {
+		if s.getSession(name) != nil {
 			count++
 		}
 	}

@@ -158,10 +158,7 @@ func serveSession[Report, Command any](h *hub, s *session, stream transport.Stre
 	heartbeat := time.NewTicker(protocol.HeartbeatInterval)
 	defer heartbeat.Stop()
 	for {
-		h.mutex.Lock()
-		command := handler.buildCommand()
-		h.mutex.Unlock()
-		if err := stream.Send(command); err != nil {
+		if err := sendNextCommand(h, stream, handler, heartbeat.C); err != nil {
 			s.end(err)
 		}
 		select {
@@ -169,6 +166,36 @@ func serveSession[Report, Command any](h *hub, s *session, stream transport.Stre
 			return context.Cause(s.ctx)
 		case <-heartbeat.C:
 		case <-s.wake:
+		}
+	}
+}
+
+// sendNextCommand sends empty commands at each heartbeat while it waits for the mutex. Otherwise a long
+// step would end the sessions, and their new inventories would make the next step as long.
+func sendNextCommand[Report, Command any](
+	h *hub, stream transport.Stream[Command, Report], handler sessionHandler[Report, Command], heartbeats <-chan time.Time,
+) error {
+	built := make(chan *Command, 1)
+	buildAndUnlock := func() {
+		defer h.mutex.Unlock()
+		built <- handler.buildCommand()
+	}
+	if h.mutex.TryLock() {
+		buildAndUnlock()
+	} else {
+		go func() {
+			h.mutex.Lock()
+			buildAndUnlock()
+		}()
+	}
+	for {
+		select {
+		case command := <-built:
+			return stream.Send(command)
+		case <-heartbeats:
+			if err := stream.Send(new(Command)); err != nil {
+				return err
+			}
 		}
 	}
 }

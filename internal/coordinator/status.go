@@ -214,6 +214,7 @@ func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorC
 		add(protocol.PartyCluster, l.startTime, message)
 	}
 	present = slices.Concat(present, l.absences.listProblems(now), l.stores.listProblems(l.nodeSettings.Replicas), l.workers.listProblems())
+	present = append(present, l.replicas.listProblems()...)
 	l.problems.setDerived(now, present)
 	return present
 }

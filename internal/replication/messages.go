@@ -25,6 +25,9 @@ type Report struct {
 	Receipts ListReport[*chain.Receipt]
 	Anchors  ListReport[AnchorBatch]
 
+	// Failure is the error of the last command, or empty.
+	Failure string
+
 	SummaryVersion Version
 	// Summary answers Command.FetchesSummary.
 	Summary *Summary
@@ -39,7 +42,7 @@ type Hello struct {
 
 // Command is a message from the leader to a member. The leader sends the next one with a Sequence once the last is reported as applied.
 type Command struct {
-	// Sequence is 0 in a heartbeat.
+	// Sequence is 0 in a heartbeat, which may also lack the Epoch.
 	Sequence uint64
 	Epoch    uint64
 	Receipts ListCommand[*chain.Receipt]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -52,13 +53,15 @@ type Replica struct {
 	// diskMutex is held during I/O, and guards the logs.
 	diskMutex  wait.Mutex
 	summaryLog *nodestate.Log[Summary]
-	isFailing  bool
 
 	// mutex guards the lists and the summary. Each change of them also holds diskMutex.
 	mutex    sync.Mutex
 	receipts savedList[*chain.Receipt]
 	anchors  savedList[AnchorBatch]
 	summary  Summary
+	// savedVersion is that of the summary on the disk, and failure the error of the last command.
+	savedVersion Version
+	failure      string
 }
 
 // savedList is a list that equals its log.
@@ -78,6 +81,7 @@ func Open(options Options) *Replica {
 	summaries, readError := r.summaryLog.Read(0, 1)
 	if len(summaries) > 0 {
 		r.summary = summaries[0]
+		r.savedVersion = r.summary.Version
 	}
 	if err := errors.Join(openError, readError, r.receipts.load(options, receiptLogName), r.anchors.load(options, anchorLogName)); err != nil {
 		slog.Warn("a state file is incomplete", "error", err)
@@ -142,7 +146,7 @@ func (r *Replica) GetContents() Contents {
 func (r *Replica) GetReport() *Report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	report := &Report{SummaryVersion: r.summary.Version}
+	report := &Report{SummaryVersion: r.savedVersion, Failure: r.failure}
 	report.Receipts.End = r.receipts.getEnd()
 	report.Anchors.End = r.anchors.getEnd()
 	return report
@@ -152,10 +156,6 @@ func (r *Replica) GetReport() *Report {
 func (r *Replica) ApplyCommand(ctx context.Context, command *Command) *Report {
 	r.diskMutex.Lock()
 	report, err := r.executeCommand(command)
-	if err != nil && !r.isFailing {
-		slog.Warn("a state file cannot be updated; the other members hold copies", "error", err)
-	}
-	r.isFailing = err != nil
 	r.diskMutex.Unlock()
 	if err != nil {
 		wait.Sleep(ctx, retryDelay)
@@ -166,15 +166,8 @@ func (r *Replica) ApplyCommand(ctx context.Context, command *Command) *Report {
 func (r *Replica) executeCommand(command *Command) (*Report, error) {
 	receipts, receiptError := r.receipts.executeCommand(command.Receipts)
 	anchors, anchorError := r.anchors.executeCommand(command.Anchors)
-	var summaryError error
-	if command.Summary != nil {
-		r.mutex.Lock()
-		r.summary = *command.Summary
-		r.mutex.Unlock()
-		summaryError = r.summaryLog.Append(0, []Summary{*command.Summary})
-		// Summaries are seconds apart, which bounds both the syncs and what a power loss takes.
-		summaryError = errors.Join(summaryError, r.summaryLog.Sync(), r.receipts.log.Sync(), r.anchors.log.Sync())
-	}
+	err := errors.Join(receiptError, anchorError, r.writeSummary(command.Summary))
+	r.setFailure(err)
 	report := r.GetReport()
 	report.Sequence = command.Sequence
 	report.Receipts.Fetched = receipts
@@ -182,7 +175,38 @@ func (r *Replica) executeCommand(command *Command) (*Report, error) {
 	if command.FetchesSummary {
 		report.Summary = new(r.summary)
 	}
-	return report, errors.Join(receiptError, anchorError, summaryError)
+	return report, err
+}
+
+// writeSummary does nothing if summary is nil.
+func (r *Replica) writeSummary(summary *Summary) error {
+	if summary == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	r.summary = *summary
+	r.mutex.Unlock()
+	// Summaries are seconds apart, which bounds both the syncs and what a power loss takes.
+	err := errors.Join(r.summaryLog.Append(0, []Summary{*summary}), r.summaryLog.Sync(), r.receipts.log.Sync(), r.anchors.log.Sync())
+	if err == nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.savedVersion = summary.Version
+	}
+	return err
+}
+
+func (r *Replica) setFailure(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.failure = ""
+		return
+	}
+	if r.failure == "" {
+		slog.Warn("a state file cannot be updated; the other members hold copies", "error", err)
+	}
+	r.failure, _, _ = strings.Cut(err.Error(), "\n")
 }
 
 // Follow keeps the replica equal to the leader's source until ctx ends. getRecord returns the last
@@ -226,7 +250,7 @@ func (r *Replica) newSessionHandler(getRecord func() *protocol.Record) transport
 		}
 	}
 	applyCommand := func(ctx context.Context, command *Command) error {
-		if epoch := getRecord().Epoch; command.Epoch < epoch {
+		if epoch := getRecord().Epoch; command.Epoch > 0 && command.Epoch < epoch {
 			return fmt.Errorf("the leader has epoch %d, expected at least %d", command.Epoch, epoch)
 		}
 		if command.Sequence == 0 {

@@ -78,6 +78,7 @@ type Peer struct {
 
 	receipts, anchors peerList
 	summaryVersion    Version
+	failure           string
 }
 
 // peerList is what the leader knows of one list of a member.
@@ -98,7 +99,11 @@ func (p *Peer) setPositions(report *Report) {
 	p.receipts.end = report.Receipts.End
 	p.anchors.end = report.Anchors.End
 	p.summaryVersion = report.SummaryVersion
+	p.failure = report.Failure
 }
+
+// GetFailure returns why the member's disk has refused the last command, or "".
+func (p *Peer) GetFailure() string { return p.failure }
 
 // HasMore reports whether the member holds something that the source has yet to fetch.
 func (p *Peer) HasMore() bool {
@@ -138,7 +143,8 @@ func (p *Peer) BuildCommand(now time.Time) *Command {
 	} else if p.ReceivesSummary && p.summaryVersion != s.summary.Version {
 		command.Summary = s.summary
 	}
-	if command == heartbeat {
+	// After a failure, even an empty command shows that it has ended.
+	if command == heartbeat && p.failure == "" {
 		return &heartbeat
 	}
 	p.sentSequence++

@@ -77,6 +77,9 @@ func (s *session) applyView(command *protocol.StoreCommand) {
 }
 
 func (s *session) applyCommand(ctx context.Context, command *protocol.StoreCommand) error {
+	if command.Epoch == 0 {
+		return nil // a heartbeat of a busy leader
+	}
 	if err := s.checkLeader(ctx, command); err != nil {
 		return err
 	}

@@ -100,6 +100,7 @@ type SegmentChange struct {
 // the fields in the order in which they are declared.
 type StoreCommand struct {
 	// Epoch is that of the leader. The store ends the session if it has seen a higher one committed.
+	// It is 0 only in a heartbeat, which changes nothing.
 	Epoch uint64
 	// Settings and Stores are sent before Inventory and when they change.
 	// The identity of Settings is that of the committed record.

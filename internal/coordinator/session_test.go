@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+// channelStream delivers each command to a channel.
+type channelStream chan *protocol.StoreCommand
+
+func (s channelStream) Send(command *protocol.StoreCommand) error {
+	s <- command
+	return nil
+}
+
+func (channelStream) Receive() (*protocol.StoreReport, error) { panic("not used") }
+
+func TestHeartbeatsContinueDuringALongStep(t *testing.T) {
+	h := newHub(testIdentity, &protocol.Record{Epoch: 1})
+	var handler sessionHandler[protocol.StoreReport, protocol.StoreCommand] = &storeSession{stores: newStoreSet(h, "", newTestPrefix())}
+	stream, heartbeats, result := make(channelStream), make(chan time.Time), make(chan error, 1)
+	h.mutex.Lock()
+	go func() { result <- sendNextCommand(h, stream, handler, heartbeats) }()
+	for range 3 {
+		heartbeats <- time.Time{}
+		if command := <-stream; command.Epoch != 0 {
+			t.Fatalf("during the step: expected a heartbeat, actual %+v", command)
+		}
+	}
+	h.mutex.Unlock()
+	if command := <-stream; command.Epoch != 1 {
+		t.Fatalf("after the step: expected a command of epoch 1, actual %+v", command)
+	}
+	requireNoError(t, <-result)
+}
