@@ -32,6 +32,8 @@ type reportFlags struct {
 	parameterFlags []string
 	// endFlags names the flags that select the last ledger. Without them, the answer is as of the watermark.
 	endFlags []string
+	// omitsLastLedger is true if no row says at which ledger the answer ends.
+	omitsLastLedger bool
 }
 
 func (f *reportFlags) register(command *cobra.Command) {
@@ -69,20 +71,21 @@ func (f *reportFlags) run(command *cobra.Command, write func(*nodeclient.Client,
 			parameters.Set(strings.ReplaceAll(name, "-", "_"), flag.Value.String())
 		}
 	}
-	var warning string
-	err = writeOutput(command, f.outputPath, func(output io.Writer) error {
+	var coverage report.Coverage
+	err = writeOutput(command, f.outputPath, func(output io.Writer) (err error) {
 		if f.selectsWatermark(command) {
-			coverage, err := report.DescribeCoverage(command.Context(), client, parameters)
-			if err != nil {
-				return err
-			}
-			printNotes(command, coverage.Notes)
-			warning = coverage.Warning
+			coverage, err = report.DescribeCoverage(command.Context(), client, parameters)
+		}
+		if err != nil {
+			return err
 		}
 		return write(client, parameters, output)
 	})
-	if warning != "" { // It comes last so that it stays in view, and it applies to a "not found" too.
-		fmt.Fprintln(command.ErrOrStderr(), "warning:", statustext.Sanitize(warning))
+	switch {
+	case coverage.MayBeBehind:
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", statustext.Sanitize(coverage.Description))
+	case coverage.Description != "" && (f.omitsLastLedger || err != nil): // A "not found" has no time either.
+		printNotes(command, []string{coverage.Description})
 	}
 	if failure, isReply := errors.AsType[*nodeclient.StatusError](err); isReply && failure.StatusCode == http.StatusBadRequest {
 		return newUsageError("%w", failure)
@@ -121,7 +124,8 @@ lists matching failed payments and claimable balances on standard error.`,
 				if !summary.HasRows {
 					fmt.Fprintf(command.ErrOrStderr(), "No movement matches. The search ended at ledger %d.\n", summary.LastLedger)
 				}
-				printNotes(command, summary.Notes)
+				printNotes(command, slices.Concat(summary.OtherPayments, summary.Notes))
+				flags.omitsLastLedger = !summary.HasClosingBalance
 				return nil
 			})
 		},

@@ -93,7 +93,10 @@ func TestAuditorCommands(t *testing.T) {
 		run("statement", strings.Split(created, ",")[3], "--to", "1").requireExit(t, exitSuccess, "created after ledger 1")
 		run("statement", keypair.Root("absent").Address()).requireExit(t, exitFailure, "does not exist")
 		run("holders", "USD:"+keypair.Root("absent").Address()).requireExit(t, exitFailure, "does not exist")
-		run("balances", account, "--min-ledger", "1215").requireExit(t, exitSuccess, "Its history ends at ledger 1215, closed at")
+		run("statement", account, "--memo", "1", "--min-ledger", "1215").requireExit(t, exitSuccess, "Its history ends at ledger 1215, closed at")
+		if output := run("statement", account, "--asset", "XLM").requireExit(t, exitSuccess); strings.Contains(output, "note:") {
+			t.Errorf("expected no note for a complete statement, actual %s", output)
+		}
 		balances := run("balances", "--accounts", writeTestFile(t, "accounts.csv", "\ufeffaccount,name\r\n"+account+",A\r\n")).requireExit(t, exitSuccess, "1215,"+account+",XLM,")
 		lines := strings.Split(strings.TrimSpace(balances), "\r\n")
 		run("holders", strings.Split(lines[len(lines)-1], ",")[2], "--ledger", "1215").

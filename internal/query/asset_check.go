@@ -7,23 +7,33 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
+	"ledgersync/internal/storage/index"
 )
 
 // A mistyped asset names another one, whose empty answer looks valid.
 
+// hasEntryExisted reads no ledger to confirm a hit of the index. A false one leaves an empty answer in place of an error.
+func (h *Handler) hasEntryExisted(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (bool, error) {
+	for _, err := range h.backend.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
+		return err == nil, err
+	}
+	entry, err := h.findGenesisEntry(ledgerKey)
+	return entry != nil, err
+}
+
 // requirePastEntry returns an error, which calls the entry name, unless ledgerKey has existed at some ledger up to the watermark.
 func (h *Handler) requirePastEntry(ctx context.Context, ledgerKey []byte, name string) error {
 	// The ledgers that this store knows to be synced need no quorum.
-	version, err := h.findVersion(ctx, ledgerKey, h.backend.GetReportedLedger())
-	if err != nil || version.Ledger != 0 {
+	hasExisted, err := h.hasEntryExisted(ctx, ledgerKey, h.backend.GetReportedLedger())
+	if err != nil || hasExisted {
 		return err
 	}
 	watermark, err := h.getSyncedWatermark(ctx)
 	if err != nil {
 		return err
 	}
-	version, err = h.findVersion(ctx, ledgerKey, watermark.Ledger)
-	if err == nil && version.Ledger == 0 {
+	hasExisted, err = h.hasEntryExisted(ctx, ledgerKey, watermark.Ledger)
+	if err == nil && !hasExisted {
 		return newNotFoundError("%s does not exist at or before the watermark ledger %d", name, watermark.Ledger)
 	}
 	return err

@@ -64,7 +64,7 @@ func (c *scriptedChain) startNode() *testNode {
 	return startNode(c.t, nodeOptions{source: &c.testChain, watermark: c.GetRange().Last})
 }
 
-// summarizeStatement returns "type amount" for each movement and each other payment, and the last page's notes.
+// summarizeStatement returns "type amount" for each movement and each other payment, and the notes of all pages.
 func (n *testNode) summarizeStatement(account, parameters string) (movements, otherPayments []string, notes string) {
 	for cursor := new(string); cursor != nil; {
 		var page struct {
@@ -80,7 +80,8 @@ func (n *testNode) summarizeStatement(account, parameters string) (movements, ot
 		for _, row := range page.OtherPayments {
 			otherPayments = append(otherPayments, row.Type+" "+strings.TrimSuffix(row.Amount, ".0000000"))
 		}
-		cursor, notes = page.NextCursor, strings.Join(page.Notes, " ")
+		cursor = page.NextCursor
+		notes += strings.Join(page.Notes, " ")
 	}
 	return movements, otherPayments, notes
 }
@@ -112,6 +113,27 @@ func TestSearchFindsEveryKindOfDeposit(t *testing.T) {
 	header := node.sendRequest(http.MethodGet, "/v1/accounts/"+account+"/statement?format=csv&memo=1000", "").header
 	if notes := strings.Join(header.Values("Ledgersync-Note"), " "); !strings.Contains(notes, "Failed payments") {
 		t.Errorf("expected a header that says what the CSV omits, actual %q", notes)
+	}
+}
+
+func TestSearchFindsAFailedContractCall(t *testing.T) {
+	t.Parallel()
+	c := newScriptedChain(t)
+	root, exchange := keypair.Root(c.passphrase), keypair.Root("exchange")
+	c.applyOperations(root, &txnbuild.CreateAccount{Destination: exchange.Address(), Amount: "1000"})
+	recipient := xdr.ScAddress{Type: xdr.ScAddressTypeScAddressTypeMuxedAccount, MuxedAccount: &xdr.MuxedEd25519Account{
+		Id: 1000, Ed25519: *xdr.MustAddress(exchange.Address()).Ed25519,
+	}}
+	c.finishWithInvocation(&xdr.InvokeContractArgs{
+		ContractAddress: xdr.ScAddress{Type: xdr.ScAddressTypeScAddressTypeContract, ContractId: new(xdr.ContractId)},
+		FunctionName:    "transfer", Args: []xdr.ScVal{{Type: xdr.ScValTypeScvAddress, Address: &recipient}},
+	}, nil, false)
+	node := c.startNode()
+	for parameters, expected := range map[string]string{
+		"memo=1000": "[failed_contract_call ]", "memo=1000&asset=XLM": "[failed_contract_call ]", "memo=1001": "[]",
+	} {
+		movements, otherPayments, _ := node.summarizeStatement(exchange.Address(), parameters)
+		requireEqual(t, "[] "+expected, fmt.Sprint(movements, otherPayments))
 	}
 }
 

@@ -26,10 +26,15 @@ func (c *scriptedChain) newTransferEvent(asset xdr.Asset, from, to xdr.ScAddress
 // finishWithContractCall appends a ledger whose only transaction, without a fee, calls contract and emits
 // events, and then completes the segment. The producer does not see these ledgers, so no other may follow.
 func (c *scriptedChain) finishWithContractCall(contract xdr.ScAddress, events []xdr.ContractEvent) {
+	c.finishWithInvocation(&xdr.InvokeContractArgs{ContractAddress: contract, FunctionName: "settle"}, events, true)
+}
+
+// finishWithInvocation is finishWithContractCall for any call, which may fail.
+func (c *scriptedChain) finishWithInvocation(call *xdr.InvokeContractArgs, events []xdr.ContractEvent, isSuccessful bool) {
 	envelope := xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: &xdr.TransactionV1Envelope{Tx: xdr.Transaction{
 		SourceAccount: xdr.MustMuxedAddress(c.getRootAddress()),
 		Operations: []xdr.Operation{{Body: xdr.OperationBody{Type: xdr.OperationTypeInvokeHostFunction, InvokeHostFunctionOp: &xdr.InvokeHostFunctionOp{
-			HostFunction: xdr.HostFunction{InvokeContract: &xdr.InvokeContractArgs{ContractAddress: contract, FunctionName: "settle"}},
+			HostFunction: xdr.HostFunction{InvokeContract: call},
 		}}}},
 	}}}
 	hash, err := network.HashTransactionInEnvelope(envelope, c.passphrase)
@@ -39,6 +44,10 @@ func (c *scriptedChain) finishWithContractCall(contract xdr.ScAddress, events []
 	result := xdr.TransactionResultPair{TransactionHash: hash, Result: xdr.TransactionResult{Result: xdr.TransactionResultResult{Results: &[]xdr.OperationResult{
 		{Tr: &xdr.OperationResultTr{Type: xdr.OperationTypeInvokeHostFunction, InvokeHostFunctionResult: &xdr.InvokeHostFunctionResult{Success: &successHash}}},
 	}}}}
+	if !isSuccessful {
+		result.Result.Result.Code = xdr.TransactionResultCodeTxFailed
+		(*result.Result.Result.Results)[0].Tr.InvokeHostFunctionResult.Code = xdr.InvokeHostFunctionResultCodeInvokeHostFunctionTrapped
+	}
 	header := c.decodeMeta(c.t, c.GetRange().Last).LedgerHeaderHistoryEntry()
 	header.Header.LedgerVersion, header.Header.ScpValue.CloseTime = 23, header.Header.ScpValue.CloseTime+5
 	header.Header.TxSetResultHash = sha256.Sum256(segmenttest.Encode(c.t, xdr.TransactionResultSet{Results: []xdr.TransactionResultPair{result}}))
@@ -52,6 +61,9 @@ func (c *scriptedChain) finishWithContractCall(contract xdr.ScAddress, events []
 				Operations: []xdr.OperationMetaV2{{Events: events}}, SorobanMeta: &xdr.SorobanTransactionMetaV2{ReturnValue: &preimage.ReturnValue},
 			}}},
 		},
+	}
+	if !isSuccessful {
+		meta.TxProcessing[0].TxApplyProcessing.V4 = new(xdr.TransactionMetaV4)
 	}
 	c.appendLinkedLedger(c.t, meta)
 	c.appendEmptyLedgers(c.t, meta)

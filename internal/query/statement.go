@@ -38,6 +38,8 @@ type statementRequest struct {
 	skipCount int
 	// isBeforeAccount is set while the statement is read, if the account was created after ledgers.
 	isBeforeAccount bool
+	// omitsIssuerRows is set while the statement is read, once a ledger has statement.Activity.OmitsIssuerRows.
+	omitsIssuerRows bool
 }
 
 // getCursorFormat returns the format of the last ledger of the statement, the ledger of the next row, and the rows before it in
@@ -274,6 +276,7 @@ func (h *Handler) visitMovements(ctx context.Context, request *statementRequest,
 			}
 		}
 		ledgerCount++
+		request.omitsIssuerRows = request.omitsIssuerRows || activity.OmitsIssuerRows
 		if err := visit(rowGroup{activity.Ledger, rows, activity.OtherPayments}); err != nil {
 			return err
 		}
@@ -301,10 +304,7 @@ func (h *Handler) serveStatement(ctx context.Context, writer *replyWriter, httpR
 		header := http.Header{
 			"Content-Type":        {"text/csv; charset=utf-8"},
 			"Content-Disposition": {fmt.Sprintf(`attachment; filename="statement-%s-%d-%d.csv"`, request.account, request.ledgers.First, request.ledgers.Last)},
-			"Ledgersync-Note":     request.listNotes(),
-		}
-		if request.isSearch() {
-			header.Add("Ledgersync-Note", "Failed payments and unclaimed balances are listed only in JSON.")
+			"Ledgersync-Note":     request.listCSVNotes(),
 		}
 		return writeDelimitedStream(writer, httpRequest, header, func(output io.Writer) error { return h.writeStatementCSV(ctx, output, request) })
 	}

@@ -49,7 +49,9 @@ func (r *statementRequest) matches(row *statement.Row) bool {
 	return r.memo == "" || row.Memo == r.memo || (r.memoID != nil && hasMuxedID(*r.memoID))
 }
 
-// listNotes returns what the statement omits, in sentences for the reader.
+const omittedIssuerRowsNote = "An asset that the account itself issues is listed only if it is selected, or for a memo or muxed ID."
+
+// listNotes returns what the statement omits, in sentences for the reader. It is complete once the statement has been read.
 func (r *statementRequest) listNotes() (notes []string) {
 	switch {
 	case r.isBeforeAccount:
@@ -57,19 +59,27 @@ func (r *statementRequest) listNotes() (notes []string) {
 	case r.account.IsMuxed:
 		notes = append(notes, fmt.Sprintf("Payments that have %d as their memo were not searched.", r.account.MuxedID),
 			"A search of the G address by memo finds both kinds.")
-	case r.isSearch():
 	case r.selectsOwnAsset():
-		notes = append(notes, "An issuer has no balance of its own asset. What it issued is negative, and what returned to it is positive.")
-	case r.asset == "":
-		notes = append(notes, "An asset that the account itself issues is listed only if it is selected.")
+		notes = append(notes, "An issuer has no balance of its own asset.", "What it issued is negative, and what returned is positive.")
+	case r.omitsIssuerRows && r.asset == "":
+		notes = append(notes, omittedIssuerRowsNote)
 	}
-	if !r.isSearch() {
-		notes = append(notes, "Failed payments and unclaimed balances are listed only in a search by memo or muxed ID.")
-	}
-	if r.asset == "" {
-		notes = append(notes, "Tokens that a contract keeps in its own storage are not listed.")
+	if r.isSearch() && r.asset == "" {
+		notes = append(notes, "Tokens that a contract keeps in its own storage were not searched.")
 	}
 	return notes
+}
+
+// listCSVNotes is listNotes for the header of a reply, which precedes the rows.
+func (r *statementRequest) listCSVNotes() []string {
+	switch notes := r.listNotes(); {
+	case r.isSearch():
+		return append(notes, "Failed payments and claimable balances are listed only in JSON.")
+	case r.asset == "":
+		return append(notes, omittedIssuerRowsNote)
+	default:
+		return notes
+	}
 }
 
 // searchStatementLedgers yields ledgers that include those of every matching row, by the most selective index keys.
@@ -157,8 +167,8 @@ func (h *Handler) findClaimState(ctx context.Context, request *statementRequest,
 // checkAccountCreation is for a statement without rows. It sets request.isBeforeAccount, or fails if the account has never existed.
 func (h *Handler) checkAccountCreation(ctx context.Context, request *statementRequest) error {
 	ledgerKey := ledgerview.EncodeBalanceKey(request.account.Key, ledgerview.NativeAsset)
-	version, err := h.findVersion(ctx, ledgerKey, request.ledgers.Last)
-	if err != nil || version.Ledger != 0 {
+	hasExisted, err := h.hasEntryExisted(ctx, ledgerKey, request.ledgers.Last)
+	if err != nil || hasExisted {
 		return err
 	}
 	request.isBeforeAccount = true

@@ -11,11 +11,12 @@ import (
 	"ledgersync/internal/wire/nodeclient"
 )
 
-// Coverage says where a node's history ends. It is empty for a node at the network's tip.
+// Coverage says where a node's history ends.
 type Coverage struct {
-	// Warning is set if the node is behind or halted.
-	Warning string
-	Notes   []string
+	// Description is empty for a node at the network's tip.
+	Description string
+	// MayBeBehind is false at the tip, and for a node that has reached its fixed target.
+	MayBeBehind bool
 }
 
 // DescribeCoverage asks the node for its watermark. An answer that is requested afterwards covers at least that history.
@@ -29,7 +30,7 @@ func DescribeCoverage(ctx context.Context, client *nodeclient.Client, parameters
 	}
 	err := client.GetJSON(ctx, "/v1/watermark?"+url.Values{"min_ledger": parameters["min_ledger"]}.Encode(), &watermark)
 	if failure, isReply := errors.AsType[*nodeclient.StatusError](err); isReply && failure.StatusCode == http.StatusNotFound {
-		return Coverage{Warning: "The node does not say where its history ends, so the answer may be out of date."}, nil
+		return Coverage{"The node does not say where its history ends, so the answer may be out of date.", true}, nil
 	}
 	if err != nil {
 		return Coverage{}, err
@@ -40,9 +41,9 @@ func DescribeCoverage(ctx context.Context, client *nodeclient.Client, parameters
 	}
 	switch {
 	case watermark.Warning != "":
-		return Coverage{Warning: fmt.Sprintf("%s %s, so this answer may be out of date.", watermark.Warning, end)}, nil
+		return Coverage{fmt.Sprintf("%s %s, so this answer may be out of date.", watermark.Warning, end), true}, nil
 	case !watermark.Following:
-		return Coverage{Notes: []string{"The node does not follow a network. " + end + "."}}, nil
+		return Coverage{Description: "The node does not follow a network. " + end + "."}, nil
 	}
 	return Coverage{}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,9 +27,13 @@ const maxBatchSize = 10_000
 type StatementSummary struct {
 	// HasRows reports whether there is a row below the header, which a filter may not leave.
 	HasRows bool
+	// HasClosingBalance is false for a search, whose rows do not say where it ends.
+	HasClosingBalance bool
 	// LastLedger is the end of the statement's range.
 	LastLedger chain.Sequence
-	// Notes says what the statement omits, including each other payment that a search has found.
+	// OtherPayments describes each failed payment and claimable balance that a search has found.
+	OtherPayments []string
+	// Notes says what the statement omits.
 	Notes []string
 }
 
@@ -62,12 +67,17 @@ func WriteStatement(ctx context.Context, client *nodeclient.Client, account stri
 			return summary, err
 		}
 		for index := range page.OtherPayments {
-			summary.Notes = append(summary.Notes, describeOtherPayment(&page.OtherPayments[index]))
+			summary.OtherPayments = append(summary.OtherPayments, describeOtherPayment(&page.OtherPayments[index]))
 		}
-		if page.NextCursor == nil && len(page.Notes) > 0 {
-			summary.Notes = append(summary.Notes, strings.Join(page.Notes, " "))
+		for _, note := range page.Notes {
+			if !slices.Contains(summary.Notes, note) {
+				summary.Notes = append(summary.Notes, note)
+			}
 		}
-		summary.HasRows = summary.HasRows || len(page.Movements) > 0
+		if rowCount := len(page.Movements); rowCount > 0 {
+			summary.HasRows = true
+			summary.HasClosingBalance = page.Movements[rowCount-1].Type == string(statement.TypeClosingBalance)
+		}
 		summary.LastLedger = page.To
 		text, cursor = text[:0], page.NextCursor
 	}

@@ -79,7 +79,9 @@ type Activity struct {
 	Ledger chain.Sequence
 	// OtherPayments holds the payments that were addressed to the account by a transaction that did not credit it.
 	OtherPayments []Row
-	postings      []posting
+	// OmitsIssuerRows is true if Scope.HasIssuerRows would add a row.
+	OmitsIssuerRows bool
+	postings        []posting
 	// initial holds, for each changed asset, the balance before the ledger, or nil where the meta omits it.
 	initial map[ledgerview.Asset]*int64
 }
@@ -229,9 +231,6 @@ func (e *extractor) addStep(current step) {
 // addMovement adds the account's sides of a movement, whose step made changes. An issuer has no balance of its own asset.
 func (e *extractor) addMovement(current *movement.Movement, changes []ledgerview.Change) {
 	isIssuer := current.Asset.IsIssuedBy(e.account)
-	if isIssuer && !e.hasIssuerRows {
-		return
-	}
 	var largeAmount string
 	if isIssuer && current.LargeAmount != nil {
 		largeAmount = amount.String128(*current.LargeAmount)
@@ -240,6 +239,10 @@ func (e *extractor) addMovement(current *movement.Movement, changes []ledgerview
 	}
 	isDebit, isCredit := current.From.IsAccount(e.account) && !current.SkipsDebit, current.To.IsAccount(e.account) && !current.SkipsCredit
 	if !isDebit && !isCredit {
+		return
+	}
+	if isIssuer && !e.hasIssuerRows {
+		e.OmitsIssuerRows = true
 		return
 	}
 	newSide := func(own, other movement.Address, stroops int64) posting {

@@ -149,6 +149,7 @@ func TestPageIsReadableAtFullScale(t *testing.T) {
 	page := browser.Open(t, startFakeNode(t, newLargeStatus()).url)
 	page.WaitForText("#figures", "15,231,999", "of 47,999,999 ledgers", "42.0%", "2.15K", "2 h 20 min")
 	page.WaitForText("#worker-legend", "running 249", "loading 7")
+	page.Require(`/^\d\d:\d\d on \d+ \w+ \d{4}$/.test(formatEndTime(3 * 86400))`)
 	page.SaveScreenshot("full-scale")
 	for selector, expected := range map[string]int{"#worker-grid .meter": 256, "#map .worker": 256, "#map .blocked": 1, "#watermark-chart polyline": 3, "#stores tbody tr": 16} {
 		if actual := page.CountElements(selector); actual != expected {

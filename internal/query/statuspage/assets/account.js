@@ -222,7 +222,8 @@ async function describeAccount(address, requested, coverage) {
   return [
     ...(muxedID ? [createElement("p", "", createCode(address), ` is muxed ID ${muxedID} of`)] : []), createElement("p", "", createCode(account)),
     atForm, createElement("div", "state", ...state), createElement("h3", "", "Find a deposit, or make a statement"), searchForm,
-    createElement("p", "muted", "A number in Memo also finds that muxed ID. A file has only what moved, and has an asset that this account issues only if it is searched for."),
+    createElement("p", "muted", "A number in Memo also finds that muxed ID. Find lists failed payments and claimable balances only for a memo or muxed ID, and a file never has them. ",
+      "An asset that this account issues is listed only for a memo, a muxed ID or that asset. A contract's own tokens are not listed."),
     createElement("div", "results", createCoverageNotice(coverage), ...results),
   ];
 }
