@@ -167,9 +167,9 @@ class Cluster(Endpoint):
         self.start(name)
 
     def remove_lost_member(self, name: str, *flags: str) -> bool:
-        """Returns whether `member remove --lost` has succeeded."""
+        """Returns whether `member remove --lost` was accepted. Its exit code is 4 while the node waits for another member."""
         member = self.get_address(name) if name[0] == "c" else name
-        return self.run_admin("member", "remove", "--lost", member, *flags).returncode == 0
+        return self.run_admin("member", "remove", "--lost", member, *flags).returncode in (0, 4)
 
     def query_store(self, name: str, path: str, body: Any = None, timeout_seconds: float = 6) -> tuple[int, Any]:
         return send_json_request(self.get_url(name, "query") + path, body, timeout_seconds)

@@ -28,7 +28,7 @@ def main():
     cluster.start("w1")
     start_time = time.time()
     is_synced = cluster.wait_for_status(lambda status: status["state"] == "synced", OBSERVATION_SECONDS)
-    log(f"after {time.time() - start_time:.1f} s:", describe_status(cluster.get_status()))
+    log(f"after {time.time() - start_time:.1f} s:", describe_status(cluster.query_store("s1", "/v1/status")[1]))
     if not is_synced and cluster.wait_for_status(lambda status: status["state"] == "synced", 60):
         log(f"synced after {time.time() - start_time:.1f} s")
     return not is_synced
