@@ -39,6 +39,8 @@ def fetch_answers(url, paths, last_ledger=TARGET_LEDGER):
 def find_changed_field(old, new, field=""):
     """Returns the first field of old that new lacks or changes. Added fields and the encoding of cursors are ignored."""
     if isinstance(old, dict) and isinstance(new, dict):
+        if "liquidity_pool_id" in old and "is_authorized" in old:
+            old = {**old, "is_authorized": True}  # CHANGELOG.md documents this correction.
         return next(filter(None, (find_changed_field(value, new.get(key), f"{field}.{key}") for key, value in old.items() if key != "next_cursor")), None)
     if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
         return next(filter(None, (find_changed_field(*pair, f"{field}[]") for pair in zip(old, new))), None)
