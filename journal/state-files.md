@@ -56,8 +56,9 @@ No earlier coordinator reads a format version. Renaming `etcd/` would let it sta
 
 `protocol.FormatVersion` stays 2, because it is in every backup's manifest, and backups have not changed.
 
-The first version replaced both files, and so did not start on a full disk, where the release did. It now overwrites them. On a full copy-on-write file system the store
-still waits for space; deferring the migration there would leave a directory without an ID unadopted.
+The first version replaced both files, and so did not start on a full disk, where the release did. It now overwrites them. If the disk refuses that too,
+a store whose directory has a node ID opens from the converted state in memory, and each write retries the migration: a cold start needs every store. An adoption cannot be
+deferred, since the next start would not know of it, so a directory from before ad0d03ff waits for space there.
 
 The first version also merged the only store of a forked node with the catalog of another, since neither had an ID and their digests agreed up to the catalog's
 watermark. The release refused that by member addresses, and so does the migration now. Two runs of `upgrade` on two machines cannot see it, and rely on the operator's statement.
@@ -74,7 +75,7 @@ The drain command of b07d963 timed out in all four attempts under `sync`, and th
 | `TestFailedWritesOfTheAdmissionAreRetried` | `TestNewStoreRetriesItsIdentityWithinOneSession` |
 | `TestBlockedAdmissionDirectoryDoesNotBlockTheDataDisk` | None: there is no second volume. `TestBlockedSyncFailsUploadsAndNamesTheDisk` blocks the only one |
 | `TestDirectoryIsUpgradedOnlyAfterItsAdmission` | `TestDirectoryOfAnotherNodeIsNeverMigrated` |
-| `TestFullDiskDefersTheUpgradeOfTheIdentity` | `TestStoreIsMigratedOnAFullDisk`, narrower on a copy-on-write file system |
+| `TestFullDiskDefersTheUpgradeOfTheIdentity` | `TestStoreIsMigratedOnAFullDisk`, `TestUnwritableStoreWithANodeIDOpensAndIsMigratedLater` |
 | `TestRecordFencesEpochsAndKeepsTheWatermark` | `TestStoreObeysNoSupersededLeader`. Package consensus refuses a lower watermark |
 | `TestReopenedFileHasAcceptedNoRecord` | `TestStoreWithAnyDiskGivesNoStaleAnswer` |
 | `TestInventoryTellsCopiedFilesFromUploads` | `TestOnlyTheOwnLogProvesTheOriginOfASegment`, `TestUnstitchedSegmentsOfEachReleaseCountAsReceived` |

@@ -196,11 +196,18 @@ func (d *legacyDirectory) writeIdentity() error {
 func (d *legacyDirectory) writeRecord() error {
 	// Some releases left the file public, although its URLs may hold credentials. This fails if it is absent or in memory.
 	_ = os.Chmod(filepath.Join(d.path, nodestate.RecordFileName), 0o600)
-	snapshot := nodestate.Snapshot{Owner: d.owner, Chain: d.getStoreChain(), Consensus: d.convertState(), Committed: d.reported}
-	for _, snapshot.WriteCount = range []uint64{d.generation + 1, d.generation + 2} {
-		if err := nodestate.WriteRecord(d.fileSystem, d.path, snapshot); err != nil {
-			return err
-		}
+	snapshot := d.convertSnapshot()
+	earlier := snapshot
+	earlier.WriteCount--
+	if err := nodestate.WriteRecord(d.fileSystem, d.path, earlier); err != nil {
+		return err
 	}
-	return nil
+	return nodestate.WriteRecord(d.fileSystem, d.path, snapshot)
+}
+
+// convertSnapshot returns what writeRecord stores.
+func (d *legacyDirectory) convertSnapshot() nodestate.Snapshot {
+	return nodestate.Snapshot{
+		Owner: d.owner, Chain: d.getStoreChain(), Consensus: d.convertState(), Committed: d.reported, WriteCount: d.generation + 2,
+	}
 }

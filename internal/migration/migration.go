@@ -4,10 +4,12 @@
 package migration
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"syscall"
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/nodestate"
@@ -44,9 +46,12 @@ func OpenDirectory(fileSystem vfs.FS, path string, owner nodestate.Owner) (_ *no
 	if err != nil {
 		return nil, nil, err
 	}
-	err = migrateDirectory(fileSystem, path, owner, func(*legacyDirectory) error {
+	deferred, err := migrateDirectory(fileSystem, path, owner, func(*legacyDirectory) error {
 		return fmt.Errorf("%w; if it is this node's, run 'ledgersync upgrade --config FILE --data %s'", ErrNoNodeID, path)
 	})
+	if deferred != nil {
+		return nodestate.OpenUnmigrated(fileSystem, path, deferred.convertSnapshot(), deferred.applySteps), lock, nil
+	}
 	var directory *nodestate.Directory
 	if err == nil {
 		directory, err = nodestate.Open(fileSystem, path, owner)
@@ -71,32 +76,42 @@ func lockDirectory(fileSystem vfs.FS, path string) (io.Closer, error) {
 }
 
 // migrateDirectory requires the lock of path. checkAdoption decides on a directory that holds data and no node ID.
-func migrateDirectory(fileSystem vfs.FS, path string, owner nodestate.Owner, checkAdoption func(*legacyDirectory) error) error {
+// It returns the directory of a store that names its node but cannot be written, since a cold start needs that store.
+func migrateDirectory(
+	fileSystem vfs.FS, path string, owner nodestate.Owner, checkAdoption func(*legacyDirectory) error,
+) (deferred *legacyDirectory, _ error) {
 	legacy, err := readLegacyDirectory(fileSystem, path)
 	if legacy == nil {
-		return err
+		return nil, err
 	}
-	stored := legacy.owner
-	if stored.NodeID == "" {
-		stored.NodeID = owner.NodeID
+	needsAdoption := legacy.owner.NodeID == "" && legacy.hasData()
+	legacy.owner.NodeID = cmp.Or(legacy.owner.NodeID, owner.NodeID)
+	if err := owner.CheckMatch(legacy.owner); err != nil {
+		return nil, err
 	}
-	if err := owner.CheckMatch(stored); err != nil {
-		return err
-	}
-	if legacy.owner.NodeID == "" && legacy.hasData() {
+	if needsAdoption {
 		if err := checkAdoption(legacy); err != nil {
-			return err
+			return nil, err
 		}
+		return nil, legacy.applySteps()
 	}
-	legacy.owner = owner
+	err = legacy.applySteps()
+	isUnwritable := vfs.IsDiskFull(err) || errors.Is(err, syscall.EROFS)
+	if isUnwritable && owner.Role == consensus.RoleStore {
+		return legacy, nil
+	}
+	return nil, err
+}
+
+func (d *legacyDirectory) applySteps() error {
 	for _, current := range steps {
-		if current.role != "" && current.role != owner.Role {
+		if current.role != "" && current.role != d.owner.Role {
 			continue
 		}
-		if err := current.apply(legacy); err != nil {
-			return fmt.Errorf("migrate %s to format version %d: %s: %w", path, nodestate.FormatVersion, current.name, err)
+		if err := current.apply(d); err != nil {
+			return fmt.Errorf("migrate %s to format version %d: %s: %w", d.path, nodestate.FormatVersion, current.name, err)
 		}
 	}
-	slog.Info("directory migrated", "directory", path, "format_version", nodestate.FormatVersion)
+	slog.Info("directory migrated", "directory", d.path, "format_version", nodestate.FormatVersion)
 	return nil
 }

@@ -235,11 +235,38 @@ func TestMigrationSurvivesPowerLossAtEveryWrite(t *testing.T) {
 	})
 }
 
+func TestUnwritableStoreWithANodeIDOpensAndIsMigratedLater(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(migrationtest.Releases[3].Extract(t), "node", "store-0")
+	node := inspectNode(t, path)
+	for _, cause := range []error{syscall.ENOSPC, syscall.EROFS} {
+		fileSystem := copyToMemory(t, path)
+		fileSystem.SetFault(func(operation, _ string) error {
+			if operation == "write" {
+				return cause
+			}
+			return nil
+		})
+		requireNoError(t, AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames))
+		directory, lock, err := OpenDirectory(fileSystem, path, getOwner(node.NodeID, path))
+		requireNoError(t, err)
+		expected := directory.GetSnapshot()
+		if err := directory.SaveCommitted(0); !errors.Is(err, cause) || expected.Committed != migrationtest.LastLedger {
+			t.Fatalf("expected %v and the last ledger, actual %v and %+v", cause, err, expected)
+		}
+		fileSystem.SetFault(nil)
+		requireNoError(t, errors.Join(directory.SaveCommitted(0), lock.Close()))
+		if actual, _, err := nodestate.Read(fileSystem, path); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("after %v: expected %+v, actual %+v, error %v", cause, expected, actual, err)
+		}
+	}
+}
+
 func TestStoreIsMigratedOnAFullDisk(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, _ migrationtest.Release, directory string) {
+	runForEachRelease(t, func(t *testing.T, release migrationtest.Release, directory string) {
 		path := filepath.Join(directory, "node", "store-0")
 		node := inspectNode(t, path)
-		// A copy-on-write file system refuses an overwrite too, and the migration then waits for space.
+		// A copy-on-write file system refuses an overwrite too, and an adoption then waits for space.
 		for suffix, isMigrated := range map[string]bool{vfs.TemporarySuffix: true, "": false} {
 			fileSystem := copyToMemory(t, path)
 			fileSystem.SetFault(func(operation, path string) error {
@@ -249,8 +276,8 @@ func TestStoreIsMigratedOnAFullDisk(t *testing.T) {
 				return nil
 			})
 			if !isMigrated {
-				if err := AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames); !vfs.IsDiskFull(err) {
-					t.Fatalf("expected a full disk, actual %v", err)
+				if err := AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames); vfs.IsDiskFull(err) == release.HasNodeID {
+					t.Fatalf("expected a full disk only without a node ID, actual %v", err)
 				}
 				fileSystem.SetFault(nil)
 			}

@@ -199,7 +199,8 @@ func AdoptDirectory(fileSystem vfs.FS, path, nodeID string, storeNames []string)
 		return err
 	}
 	owner := nodestate.Owner{NodeID: nodeID, Role: current.legacy.owner.Role}
-	err = migrateDirectory(fileSystem, path, owner, func(legacy *legacyDirectory) error { return checkAdoption(legacy, nodeID, storeNames) })
+	check := func(legacy *legacyDirectory) error { return checkAdoption(legacy, nodeID, storeNames) }
+	_, err = migrateDirectory(fileSystem, path, owner, check)
 	return errors.Join(err, lock.Close())
 }
 

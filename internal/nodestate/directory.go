@@ -59,6 +59,8 @@ type Directory struct {
 	damage     []error
 
 	writeMutex wait.Mutex
+	// migrate, unless it is nil, must succeed before any write.
+	migrate func() error
 	// isIdentitySaved is false while the identity file is absent or damaged.
 	isIdentitySaved bool
 	stored          atomic.Pointer[Snapshot]
@@ -138,6 +140,14 @@ func Open(fileSystem vfs.FS, path string, owner Owner) (*Directory, error) {
 	return d, nil
 }
 
+// OpenUnmigrated is Open for a directory whose migration cannot write at present. snapshot is what migrate will store.
+// Each write calls migrate until it has succeeded.
+func OpenUnmigrated(fileSystem vfs.FS, path string, snapshot Snapshot, migrate func() error) *Directory {
+	d := &Directory{fileSystem: fileSystem, path: path, owner: snapshot.Owner, migrate: migrate, isIdentitySaved: true}
+	d.stored.Store(&snapshot)
+	return d
+}
+
 // IsNew reports whether Open found neither an identity file nor a record file.
 func (d *Directory) IsNew() bool { return d.isNew }
 
@@ -182,6 +192,12 @@ func (d *Directory) SaveChain(identity protocol.Identity) error {
 func (d *Directory) update(change func(*Snapshot) (isChanged bool)) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
+	if d.migrate != nil {
+		if err := d.migrate(); err != nil {
+			return err
+		}
+		d.migrate = nil
+	}
 	next := d.GetSnapshot()
 	isChanged := change(&next)
 	var identityError error
