@@ -17,7 +17,7 @@ COPY --from=build --chown=65532:65532 /output/empty /data
 COPY --from=build --chown=65532:65532 /output/empty /tmp
 USER 65532:65532
 VOLUME /data
-# Coordinator, etcd peer, store, query.
+# Coordinator, store, query.
 EXPOSE 7700 7702 8000
 ENTRYPOINT ["/usr/local/bin/ledgersync"]
 CMD ["--help"]

@@ -68,7 +68,7 @@ func TestClone(t *testing.T) {
 		"from segments in a new directory":           f.testFoundSegments,
 		"verify of an unfinished backup":             f.testUnfinishedBackup,
 		"from a store with only segments":            f.testStoreWithOnlySegments,
-		"with a wrong hash and no catalog":           f.testWrongHashAfterCatalogLoss,
+		"with a wrong hash and no receipts":          f.testWrongHashWithoutReceipts,
 		"with a wrong digest":                        f.testWrongDigestBetweenCheckpoints,
 		"after an interrupted backup":                f.testInterruptedBackup,
 		"to a location that is not listed":           f.testUnlistedLocation,

@@ -100,7 +100,7 @@ func TestCredentialsInURLsStayPrivate(t *testing.T) {
 	if logs := listFilesContaining(t, filepath.Join(directory, cluster.LogDirectoryName), []byte(credential)); len(logs) > 0 {
 		t.Errorf("expected no credential in the logs, actual %v", logs)
 	}
-	requirePrivateFiles(t, directory, []byte(credential), 1) // The catalog holds the added mirror.
+	requirePrivateFiles(t, directory, []byte(credential), 1) // The record holds the added mirror.
 }
 
 func TestMirrorsThatDifferInAPathKeyAreUsedAndRemovedByName(t *testing.T) {

@@ -87,7 +87,7 @@ func removeEveryReceipt(t *testing.T, directory string) {
 }
 
 // Without its receipts, the node compares the stored segments with a mistyped hash.
-func (f *cloneFixture) testWrongHashAfterCatalogLoss(t *testing.T) {
+func (f *cloneFixture) testWrongHashWithoutReceipts(t *testing.T) {
 	directory := t.TempDir()
 	store := filepath.Join(directory, "store-0")
 	syncToTarget(t, directory, f.status, "--mirror", f.chain.ArchiveDirectory, f.trustedHash)

@@ -276,6 +276,34 @@ func TestColdStartWaitsForAnAddedStoreAndNotForADrainedOne(t *testing.T) {
 	requireSameContent(t, expected, c.waitUntilSynced(3))
 }
 
+func TestCoordinatorsMoveToOtherAddressesAndGrowToThree(t *testing.T) {
+	t.Parallel()
+	c := newMemberCluster(t, generatortest.Generate(t, 255, 1), 1, "--stores", "3")
+	c.start("coordinator-0", "store-0", "store-1", "store-2", "worker-0")
+	expected := c.waitUntilSynced(3)
+	c.kill("coordinator-0", "worker-0")
+	c.wipe("coordinator-0")
+	addresses := listFreeAddresses(t, 3)
+	configuration := strings.Replace(readTextFile(t, c.configPath), c.addresses[0], strings.Join(addresses, `","`), 1)
+	requireNoError(t, os.WriteFile(c.configPath, []byte(configuration), 0o600))
+	c.addresses = addresses
+	c.start("coordinator-0", "coordinator-1", "coordinator-2")
+	for _, name := range []string{"store-0", "store-1", "store-2"} {
+		c.kill(name)
+		c.start(name)
+	}
+	requireSameContent(t, expected, c.waitUntilSynced(3))
+}
+
+func TestSyncAddsStoresAtAHigherCount(t *testing.T) {
+	t.Parallel()
+	source, directory := generatortest.Generate(t, 1023, 1), t.TempDir()
+	startSync(t, directory, source, "--exit-when-synced").requireExit(t, exitSuccess)
+	url := startSync(t, directory, source, "--stores", "3").waitForOutput(t, endpointMarker)
+	startCommand(t, "status", "--wait", "--node", url).requireExit(t, exitSuccess, "stores 3", "2 replicas")
+	startCommand(t, "store", "add", "--data", directory, "store-3").requireExit(t, exitUsage, "higher --stores")
+}
+
 // An empty store cannot stand in for the one with the data, even if it connects first.
 func TestStoreWithAnotherNameDoesNotEndAColdStart(t *testing.T) {
 	t.Parallel()

@@ -62,7 +62,7 @@ func TestMetaThatContradictsTheResultsIsRefetchedUnlessItIsTrusted(t *testing.T)
 	requireSameArchive(t, n.archiveDirectory, url)
 }
 
-// The lakes differ in the first of the three checkpoints of an unfinished segment, whose digest only the catalog still has.
+// The lakes differ in the first of the three checkpoints of an unfinished segment, whose digest only the coordinator still has.
 func TestLostStoreDiskIsRepairedWithinAnUnfinishedSegment(t *testing.T) {
 	t.Parallel()
 	n := buildRecordedNetwork(t, "standalone-protocol-23")
