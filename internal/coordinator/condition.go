@@ -56,7 +56,7 @@ type condition struct {
 	lastHalt savedHalt
 }
 
-// savedHalt is the catalog's copy of the lowest halt, or zero. A leader that waits for stores runs no lease that could find it.
+// savedHalt is the summary's copy of the lowest halt, or zero. A new leader has yet to run a lease that finds it.
 type savedHalt struct {
 	Message  string
 	Boundary chain.Sequence

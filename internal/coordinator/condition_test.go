@@ -84,7 +84,8 @@ func TestFileThatOnlyBackupsLackIsDueWithoutThePublishGrace(t *testing.T) {
 		Range: chain.Range{First: 768, Last: 831}, Answers: []protocol.MirrorAnswer{{Kind: protocol.AnswerMissing}},
 	}}
 	for _, hasNetwork := range []bool{false, true} {
-		input := &conditionInput{settings: &protocol.NodeSettings{PublishGrace: DefaultPublishGrace}, hasOnlyBackups: true, hasNetwork: hasNetwork}
+		settings := &protocol.NodeSettings{PublishGrace: DefaultPublishGrace}
+		input := &conditionInput{settings: settings, hasOnlyBackups: true, hasNetwork: hasNetwork}
 		if actual := input.isDue(since.Add(invalidGrace), block); actual == hasNetwork {
 			t.Errorf("hasNetwork=%t: expected due %t, actual %t", hasNetwork, !hasNetwork, actual)
 		}

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"regexp"
 	"sync/atomic"
@@ -15,13 +14,13 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
 
 // newTestFinder returns a finder that trusts only the tip of source, and has one mirror.
-func newTestFinder(t *testing.T, source *generatortest.Chain, handler http.HandlerFunc) *passphraseFinder {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
+func newTestFinder(t testing.TB, source *generatortest.Chain, handler http.HandlerFunc) *passphraseFinder {
+	server := bubble.StartServer(t, handler)
 	options := Options{Mirrors: []protocol.MirrorConfig{{URL: server.URL}}, TrustedHashes: []chain.Anchor{{Ledger: 1023, Hash: source.Manifest.TipHash}}}
 	survey, err := newSurveyor(options)
 	requireNoError(t, err)
@@ -70,20 +69,21 @@ func TestPassphraseIsProvenByAnAnchoredLedger(t *testing.T) {
 
 func TestPassphraseSearchHonorsRetryAfter(t *testing.T) {
 	t.Parallel()
-	var requestCount atomic.Int32
-	finder := newTestFinder(t, generatortest.Generate(t, 1023, 1), func(writer http.ResponseWriter, _ *http.Request) {
-		requestCount.Add(1)
-		writer.Header().Set("Retry-After", "600")
-		writer.WriteHeader(http.StatusTooManyRequests)
+	source := generatortest.Generate(t, 1023, 1)
+	bubble.Run(t, func(t *bubble.T) {
+		var requestCount atomic.Int32
+		finder := newTestFinder(t, source, func(writer http.ResponseWriter, _ *http.Request) {
+			requestCount.Add(1)
+			writer.Header().Set("Retry-After", "600")
+			writer.WriteHeader(http.StatusTooManyRequests)
+		})
+		for range 3 {
+			finder.runAttempt(t.Context())
+		}
+		if count := requestCount.Load(); count != 1 {
+			t.Fatalf("requests: expected 1, actual %d", count)
+		}
 	})
-	// Without MaxConcurrency, a reply that takes over 200 ms is hedged before its Retry-After is known.
-	finder.settings.Mirrors[0].MaxConcurrency = 1
-	for range 3 {
-		finder.runAttempt(t.Context())
-	}
-	if count := requestCount.Load(); count != 1 {
-		t.Fatalf("requests: expected 1, actual %d", count)
-	}
 }
 
 func TestThrottledStateFilesHaltThePassphraseSearch(t *testing.T) {

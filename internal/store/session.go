@@ -255,7 +255,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 	}
 }
 
-// sendDigests reports the checkpoint digests from the index first on, which a leader with an old catalog lacks.
+// sendDigests reports the checkpoint digests from the index first on, which a leader with old receipts lacks.
 func (s *session) sendDigests(first int, send func(*protocol.StoreReport) error) error {
 	digests := s.digests.ListDigests()
 	for batch := range slices.Chunk(digests[min(first, len(digests)):], protocol.MaxBatchItems) {

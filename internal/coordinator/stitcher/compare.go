@@ -24,6 +24,9 @@ func (s *Stitcher) NeedsRunningDigest(ledgers chain.Range) bool {
 // Compare returns a BoundaryError unless path, which covers a completed aligned range, has the stitched content.
 func (s *Stitcher) Compare(path ...*chain.Receipt) error {
 	index := s.size.Index(path[0].Range.First)
+	if len(path) == 1 && path[0] == s.receipts[index] {
+		return nil // as for nearly every segment of a new leader's inventories
+	}
 	joined, err := s.joinPath(index, path)
 	if err == nil {
 		_, err = s.comparePath(joined, path, Evidence{IsMarked: true})

@@ -66,7 +66,7 @@ type Lease struct {
 	MergeAnchors []chain.Anchor
 	// StitchedDigests is empty unless Range starts at or below the watermark. It then holds the content
 	// digest at Range.First-1, at each stitched checkpoint ledger in Range, and at the watermark if that is in Range.
-	// It omits each checkpoint ledger whose digest neither the catalog nor a store has.
+	// It omits each checkpoint ledger whose digest no member has.
 	StitchedDigests map[chain.Sequence]chain.Hash
 	// StitchedFingerprints holds the chain.Receipt.Fingerprints of the stitched ledgers from Range.First.
 	StitchedFingerprints []byte `json:",omitempty"`
