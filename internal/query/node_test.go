@@ -25,6 +25,7 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
@@ -90,6 +91,8 @@ type testNode struct {
 	url         string
 	client      *http.Client
 	leaderReply atomic.Pointer[protocol.WatermarkReply] // nil without a quorum
+	// hasReceipt is true once the store has reported a segment, and so has been admitted.
+	hasReceipt atomic.Bool
 }
 
 type nodeOptions struct {
@@ -160,6 +163,7 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 		content := node.WriteSegment(t, segmentSize.Range(index))
 		requireNoError(t, uploader.UploadSegment(t.Context(), storeListener.Addr().String(), bytes.NewReader(content), int64(len(content)), nil))
 	}
+	testutil.WaitUntil(t, "the store reports a segment", node.hasReceipt.Load)
 
 	var served query.Backend = backend
 	if options.wrapBackend != nil {
@@ -197,14 +201,18 @@ func (n *testNode) newLeader(identity protocol.Identity) *http.ServeMux {
 	})
 	handleReports(mux, identity, getWatermark)
 	transport.HandleSession(mux, protocol.StoreSessionProcedure, func(_ context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
-		command := &protocol.StoreCommand{Settings: &protocol.Settings{Identity: identity, Replicas: 1}, Inventory: &protocol.InventoryRequest{ReceiptsFrom: 1}, Digests: digests}
-		for ; ; command = (&protocol.StoreCommand{}) { // each report is answered with a heartbeat
+		command := &protocol.StoreCommand{
+			Epoch: 1, Settings: &protocol.Settings{Identity: identity, Replicas: 1},
+			Inventory: &protocol.InventoryRequest{ReceiptsFrom: 1}, Digests: digests,
+		}
+		for ; ; command = (&protocol.StoreCommand{Epoch: 1}) { // each report is answered with a heartbeat
 			report, err := stream.Receive()
 			if err != nil {
 				return err
 			}
 			for _, change := range report.Changes {
 				if change.Receipt != nil {
+					n.hasReceipt.Store(true)
 					command.Stitched = append(command.Stitched, change.Receipt.GetSegmentID())
 				}
 			}
