@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -165,10 +164,9 @@ func TestFileDoesNotReturnToAMirrorThatThrottlesAfterThePrefix(t *testing.T) {
 	t.Parallel()
 	bubble.Run(t, func(t *bubble.T) {
 		bucket := newTestBucket(t, 7<<19)
-		// The mirrors do not offer ranges. Otherwise a late block causes a resumption, whose failure would be counted.
-		serve := func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set("Content-Length", strconv.Itoa(len(bucket.file)))
-			_, _ = slowWriter{writer, new(atomic.Int64), 3 << 19}.Write(bucket.file)
+		serve := func(writer http.ResponseWriter, request *http.Request) {
+			request.Header.Del("Range")
+			bucket.serve(slowWriter{writer, new(atomic.Int64), 3 << 19}, request)
 		}
 		pool := newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))
 		requireNoError(t, bucket.fetch(t, pool))
