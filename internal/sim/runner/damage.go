@@ -10,10 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
-	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store"
@@ -144,21 +142,6 @@ func (i *injector) cancelExpectedBlame(fault *plannedFault, targetName string) {
 			damage.unblamedNames = slices.DeleteFunc(damage.unblamedNames, func(name string) bool { return name == targetName })
 		}
 	}
-}
-
-// acceptExit reports whether exit is that of a coordinator which names its filled disk. That is the
-// blame for all targets: the process serves no status, and without a quorum the others write nothing.
-func (i *injector) acceptExit(exit cluster.Exit) bool {
-	if exit.Permanent || !strings.Contains(exit.Err.Error(), syscall.ENOSPC.Error()) {
-		return false
-	}
-	isAccepted := false
-	for _, fault := range i.faults {
-		if fault.Action == scenario.ActionFillDisk && fault.Role == scenario.RoleCoordinator && slices.Contains(fault.report.Targets, exit.Name) {
-			isAccepted, fault.unblamedNames = true, nil
-		}
-	}
-	return isAccepted
 }
 
 // isBlameMissing excepts a deleted index file, which stays readable and may be merged before the scrub misses it.

@@ -85,7 +85,7 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 			}
 		case exit := <-r.cluster.GetExits():
 			reporter.Printf("%s ended: %v", exit.Name, exit.Err)
-			if r.injector.acceptRefusal(exit) || r.injector.acceptExit(exit) {
+			if r.injector.acceptRefusal(exit) {
 				continue
 			}
 			if r.report.addViolation(checker.ViolationCrash, "%s ended by itself: %v", exit.Name, exit.Err); exit.Permanent {
