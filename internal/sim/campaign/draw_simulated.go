@@ -21,6 +21,8 @@ const sharedChainCount = 16
 var simulatedDrawers = map[string]func(*drawer){
 	"members":      (*drawer).drawMemberFaults,
 	"drain":        (*drawer).drawDrain,
+	"lost-member":  (*drawer).drawLostMember,
+	"rollback":     (*drawer).drawRollback,
 	"availability": (*drawer).drawBoundedFaults,
 	"foreign-disk": (*drawer).drawForeignDisk,
 }
@@ -166,6 +168,74 @@ func (d *drawer) drawDrain() {
 		d.ProcessFaults[0].AfterMilliseconds = new(d.IntN(1000))
 	}
 	d.ProcessFaults = slices.Insert(d.ProcessFaults, 0, drain)
+}
+
+// drawLostMember kills one member permanently, among faults of the others that are close in time and mostly keep their memory.
+// The node must then go on without an operator, unless a majority of the voters has restarted.
+func (d *drawer) drawLostMember() {
+	d.useHealthySources()
+	d.Cluster.Stores = choose(d, 3, 3, 3, 4, 5)
+	lost := scenario.ProcessFault{Action: choose(d, scenario.ActionKill, scenario.ActionCutPower), Role: scenario.RoleStore, Count: 1}
+	if d.Cluster.Coordinators > 1 && d.drawChance(0.2) {
+		lost.Role = scenario.RoleCoordinator
+	}
+	lost.Indexes = []int{d.IntN(d.Cluster.CountProcesses(lost.Role))}
+	mayRestart := d.drawChance(0.3)
+	for count := 2 + d.IntN(6); len(d.ProcessFaults) < count; {
+		fault := d.drawMemberFault()
+		if fault.Role == lost.Role && fault.Indexes[0] == lost.Indexes[0] || fault.IsKilling() && !mayRestart {
+			continue
+		}
+		fault.DurationMilliseconds = new(d.IntN(choose(d, 1500, 1500, 4000)))
+		if d.drawChance(0.2) {
+			fault.Action = scenario.ActionResetConnections
+			fault.Direction = ""
+		}
+		d.ProcessFaults = append(d.ProcessFaults, fault)
+	}
+	d.ProcessFaults = slices.Insert(d.ProcessFaults, 1+d.IntN(len(d.ProcessFaults)), lost)
+	for index := 1; index < len(d.ProcessFaults); index++ {
+		d.ProcessFaults[index].AtProgress = 0
+		d.ProcessFaults[index].AfterMilliseconds = new(d.IntN(choose(d, 1, 300, 1500, 1500)))
+	}
+}
+
+// drawRollback leaves the newest watermark only on members that are down, while the others run on old or empty disks.
+func (d *drawer) drawRollback() {
+	// The last store to go down has this long to write what the others have committed.
+	const writeMilliseconds = 200
+	d.useHealthySources()
+	d.Cluster.Stores = 3
+	stores, coordinators := d.Perm(d.Cluster.Stores), d.Perm(d.Cluster.Coordinators)
+	add := func(afterMilliseconds int, action, role string, indexes []int, durationMilliseconds int) {
+		if len(indexes) > 0 {
+			d.ProcessFaults = append(d.ProcessFaults, scenario.ProcessFault{
+				AfterMilliseconds:    &afterMilliseconds,
+				Action:               action,
+				Role:                 role,
+				Count:                1,
+				Indexes:              indexes,
+				DurationMilliseconds: &durationMilliseconds,
+			})
+		}
+	}
+	// One store, and perhaps a coordinator, miss the progress of the others.
+	lagMilliseconds, staleCount := 2000+d.IntN(4000), d.IntN(min(2, len(coordinators)))
+	staleAction := choose(d, scenario.ActionPause, scenario.ActionPartition, scenario.ActionKill)
+	staleMilliseconds := lagMilliseconds + writeMilliseconds + d.IntN(2000)
+	add(0, staleAction, scenario.RoleStore, stores[:1], staleMilliseconds)
+	add(0, staleAction, scenario.RoleCoordinator, coordinators[:staleCount], staleMilliseconds)
+	d.ProcessFaults[0].AtProgress = choose(d, d.drawFloat(0.3, 0.9), 1)
+	d.ProcessFaults[0].AfterMilliseconds = nil
+
+	keptIndex := staleCount + 1 + d.IntN(len(coordinators)-staleCount)
+	lossActions := []string{scenario.ActionRestoreOldDisk, scenario.ActionRestoreOldDisk, scenario.ActionWipeDisk}
+	add(lagMilliseconds, choose(d, lossActions...), scenario.RoleStore, stores[1:2], 2*writeMilliseconds)
+	add(0, choose(d, lossActions...), scenario.RoleCoordinator, coordinators[staleCount:keptIndex], 2*writeMilliseconds)
+
+	absenceAction, absenceMilliseconds := choose(d, scenario.ActionKill, scenario.ActionPause), 5000+d.IntN(5000)
+	add(writeMilliseconds, absenceAction, scenario.RoleStore, stores[2:], absenceMilliseconds)
+	add(0, absenceAction, scenario.RoleCoordinator, coordinators[keptIndex:], absenceMilliseconds)
 }
 
 // maxFailoverMilliseconds is how long queries may fail after the fault of one member of a redundant cluster.

@@ -31,15 +31,22 @@ func (r *run) mayBeBlamed(problem protocol.Problem) bool {
 	case protocol.PartyLocalDisk:
 		return r.injector.hasHadDiskFault(problem.Source)
 	case protocol.PartyMirror:
-		return r.Scenario.HasSourceFaults()
+		return r.Scenario.HasSourceFaults() || r.injector.hasDisturbedSources()
 	case protocol.PartyCloneSource:
 		return r.source != nil && r.source.HasFaults()
 	case protocol.PartyReplay:
 		return r.Scenario.Cluster.EngineFailureFraction > 0
 	case protocol.PartyTrust:
-		return false
+		return r.injector.hasDisturbedSources()
 	}
 	return true
+}
+
+// hasDisturbedSources reports whether a fault has reset or held the connections of a process to its sources.
+func (i *injector) hasDisturbedSources() bool {
+	return slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
+		return fault.targets != nil && (fault.Action == scenario.ActionResetConnections || fault.Action == scenario.ActionPause)
+	})
 }
 
 // hasHadDiskFault reports whether a fault has damaged, slowed or stopped the disk of the process name, or of any if name is empty.

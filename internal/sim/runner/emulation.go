@@ -80,8 +80,12 @@ const failedWriteFileName = "failed-write"
 // recordFailedWrite creates failedWriteFileName if err is the error of scenario.ActionFailWrites.
 func (e *Emulation) recordFailedWrite(err error) {
 	if err != nil && strings.Contains(err.Error(), syscall.EFBIG.Error()) { // Unlike errors.Is, this needs no %w in the engine.
-		_ = os.WriteFile(filepath.Join(e.Directory, failedWriteFileName), nil, 0o600) // The process has no log for another error.
+		e.recordFailure()
 	}
+}
+
+func (e *Emulation) recordFailure() {
+	_ = os.WriteFile(filepath.Join(e.Directory, failedWriteFileName), nil, 0o600) // The process has no log for another error.
 }
 
 // WrapEngine implements worker.Options.WrapEngine.
@@ -148,7 +152,7 @@ type emulatedSession struct {
 func (s *emulatedSession) Advance(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (chain.Batch, error) {
 	start, emulation := time.Now(), s.owner.emulation
 	if errno := syscall.Errno(emulation.errno.Load()); errno != 0 {
-		emulation.recordFailedWrite(errno)
+		emulation.recordFailure()
 		return chain.Batch{}, &fs.PathError{Op: "access", Path: emulation.Directory, Err: errno}
 	}
 	batch, err := s.Session.Advance(ctx, emulation.injectFailures(input), horizon)

@@ -49,7 +49,7 @@ type plannedFault struct {
 	earlierRetryCount int64
 	stops             []func() // from Controller.StartFault
 	report            FiredFault
-	// workersWithoutWrites holds the targets of scenario.ActionFailWrites whose engine has not attempted a write.
+	// workersWithoutWrites holds the targets of scenario.ActionFailWrites or scenario.ActionFailChunks whose engine has not failed yet.
 	workersWithoutWrites []*Process
 	// storesWithoutIdentity holds the targets of scenario.ActionFailWrites that had no identity file when it fired.
 	storesWithoutIdentity []*Process

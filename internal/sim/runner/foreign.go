@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -37,6 +38,14 @@ func (r *run) syncForeignNode(ctx context.Context) (Cluster, error) {
 	node, _, err := r.syncOtherNode(ctx, "foreign", r.Scenario.Cluster.Coordinators, r.Scenario.Cluster.Stores)
 	if err != nil {
 		return nil, fmt.Errorf("prepare the node of %s: %w", scenario.ActionForeignDisk, err)
+	}
+	// A node can sync before its last coordinator has joined.
+	members := slices.Concat(selectRole(node, cluster.RoleCoordinator), selectRole(node, cluster.RoleStore))
+	for start := time.Now(); slices.ContainsFunc(members, isIdentityAbsent); time.Sleep(faultTickInterval) {
+		if time.Since(start) > r.StallTimeout {
+			node.Stop()
+			return nil, fmt.Errorf("prepare the node of %s: a member has no identity after %v", scenario.ActionForeignDisk, r.StallTimeout)
+		}
 	}
 	killProcesses(node.ListProcesses(), scenario.ActionKill)
 	return node, nil

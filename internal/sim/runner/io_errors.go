@@ -17,7 +17,7 @@ func (f *plannedFault) expectBlameForIOErrors(target *Process) {
 	if f.Role == scenario.RoleStore && f.Action == scenario.ActionFailWrites && isIdentityAbsent(target) {
 		f.storesWithoutIdentity = append(f.storesWithoutIdentity, target)
 	}
-	if f.Role == scenario.RoleWorker && f.Action == scenario.ActionFailWrites { // It may finish a small chain without a write.
+	if f.Role == scenario.RoleWorker { // It may finish a small chain without another write or chunk.
 		f.workersWithoutWrites = append(f.workersWithoutWrites, target)
 	} else {
 		f.unblamedNames = append(f.unblamedNames, target.Name)
@@ -35,8 +35,8 @@ func (f *plannedFault) expectBlameForFailedWrites() {
 	})
 }
 
-func isIdentityAbsent(store *Process) bool {
-	return isFileAbsent(store.GetFS(), filepath.Join(store.Directory, stateFileNames[scenario.FileIdentity]))
+func isIdentityAbsent(member *Process) bool {
+	return isFileAbsent(member.GetFS(), filepath.Join(member.Directory, stateFileNames[scenario.FileIdentity]))
 }
 
 // hasPreventedIdentity reports whether store had no identity file when its writes began to fail, and still has none.

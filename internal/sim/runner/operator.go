@@ -19,7 +19,7 @@ const (
 	rejoinDuration = 3 * time.Second
 )
 
-// voterOutage lasts from a fault of a voter until it votes again or another member has its vote.
+// voterOutage lasts from the kill or the permanent loss of a voter until it votes again or another member has its vote.
 type voterOutage struct {
 	isRestart   bool
 	connectedAt time.Time // zero until status lists the member as connected after the fault
@@ -29,12 +29,14 @@ func isVoter(status *protocol.Status, member *Process) bool {
 	return slices.Contains(status.Voters, member.Role+" "+member.Name)
 }
 
-// recordOutages starts an outage for each voter that fault has hit. If its status may be old, any member may be a voter.
+// recordOutages starts an outage for each voter that fault takes away. If its status may be old, any member may be a voter.
 func (i *injector) recordOutages(fault *plannedFault) {
 	i.voterCount = len(fault.before.Voters)
 	for _, target := range fault.targets {
 		mayVote := isVoter(fault.before, target) || fault.previous != nil
-		if target.Role != cluster.RoleWorker && mayVote && i.affected[target] == fault {
+		// A voter that is paused or cut off for a while returns with its vote.
+		losesVote := fault.IsKilling() || fault.DurationMilliseconds == nil && i.affected[target] == fault
+		if target.Role != cluster.RoleWorker && mayVote && losesVote {
 			i.outages[target] = voterOutage{isRestart: fault.IsKilling() || i.outages[target].isRestart}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOnlyARestartWithoutAMajorityOfTheVotersAllowsAColdStart(t *testing.T) {
-	const kill, pause = scenario.ActionKill, scenario.ActionPause
+	const kill, pause, partition = scenario.ActionKill, scenario.ActionPause, scenario.ActionPartition
 	const stores, mixed = "store-0 store-1 store-2", "store-1 store-2 coordinator-0"
 	// step is a status with the given voters, which shows every member as connected for connectedDuration, and then a fault.
 	type step struct {
@@ -27,7 +27,8 @@ func TestOnlyARestartWithoutAMajorityOfTheVotersAllowsAColdStart(t *testing.T) {
 		"one of two voters restarts":          {[]step{{"store-0 coordinator-0", 0, kill, "store-0"}}, true},
 		"two voters restart":                  {[]step{{stores, 0, kill, "store-0 store-1"}}, true},
 		"two voters pause":                    {[]step{{stores, 0, pause, "store-0 store-1"}}, false},
-		"pause during a restart":              {[]step{{stores, 0, kill, "store-0"}, {stores, 0, pause, "store-1"}}, true},
+		"pause during a restart":              {[]step{{stores, 0, kill, "store-0"}, {stores, 0, pause, "store-1"}}, false},
+		"permanent loss during a restart":     {[]step{{stores, 0, kill, "store-0"}, {stores, 0, partition, "store-1"}}, true},
 		"rolling restart":                     {[]step{{stores, 0, kill, "store-0"}, {stores, rejoinDuration, kill, "store-1"}}, false},
 		"restart after the vote has moved":    {[]step{{stores, 0, kill, "store-0"}, {mixed, 0, kill, "store-1"}}, false},
 		"coordinators beside a dead voter":    {[]step{{stores, 0, kill, "store-0"}, {stores, 0, kill, "coordinator-0 coordinator-1"}}, false},
@@ -50,6 +51,9 @@ func TestOnlyARestartWithoutAMajorityOfTheVotersAllowsAColdStart(t *testing.T) {
 			i.endOutages(status, now)
 			i.endOutages(status, now.Add(step.connectedDuration))
 			fault := &plannedFault{ProcessFault: scenario.ProcessFault{Action: step.action}, before: status}
+			if step.action != partition {
+				fault.DurationMilliseconds = new(1000)
+			}
 			for _, targetName := range strings.Fields(step.targets) {
 				fault.targets = append(fault.targets, members[targetName])
 				i.affected[members[targetName]] = fault
