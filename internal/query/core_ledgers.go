@@ -29,7 +29,7 @@ func (c *coreLedger) startConversion(ledger *reader.Ledger, readError error) (is
 		return false
 	}
 	convert := func() { c.coreMeta, c.err = c.converter.ConvertToCoreForm(ledger.Meta) }
-	if len(ledger.Meta) < minBackgroundConversionBytes {
+	if len(ledger.Meta) < minBackgroundConversionBytes || !ledgermeta.MayNeedConversion(ledger.Meta) {
 		convert()
 		return false
 	}

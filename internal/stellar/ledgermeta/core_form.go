@@ -130,15 +130,30 @@ type ledgerStart struct {
 	form             LedgerForm
 }
 
-// readLedgerStart returns the zero value if the header suffices to show that the two forms are equal, which saves reading the set.
-func readLedgerStart(meta []byte) (ledgerStart, xdrcursor.Cursor) {
-	cursor := xdrcursor.Cursor(meta)
-	if meta == nil || cursor.ReadUint32() == 0 {
-		return ledgerStart{}, nil
+// MayNeedConversion is false if the header of meta, a LedgerCloseMeta, shows that its two forms are equal.
+func MayNeedConversion(meta []byte) bool {
+	var header []byte
+	err := xdrcursor.Try(func() { header, _ = readHeaderIfConverted(meta) })
+	return err != nil || header != nil
+}
+
+// readHeaderIfConverted returns nil unless MayNeedConversion, which saves reading the set.
+func readHeaderIfConverted(meta []byte) (header []byte, rest xdrcursor.Cursor) {
+	rest = meta
+	if meta == nil || rest.ReadUint32() == 0 {
+		return nil, nil
 	}
-	xdrcursor.ReadValue[xdr.LedgerCloseMetaExtView](&cursor)
-	header := xdrcursor.ReadValue[xdr.LedgerHeaderHistoryEntryView](&cursor)
+	xdrcursor.ReadValue[xdr.LedgerCloseMetaExtView](&rest)
+	header = xdrcursor.ReadValue[xdr.LedgerHeaderHistoryEntryView](&rest)
 	if !mustSelectForm(header, xdrcursor.TransactionSet{IsGeneralized: true}).isV3 {
+		return nil, nil
+	}
+	return header, rest
+}
+
+func readLedgerStart(meta []byte) (ledgerStart, xdrcursor.Cursor) {
+	header, cursor := readHeaderIfConverted(meta)
+	if header == nil {
 		return ledgerStart{}, nil
 	}
 	set := cursor.ReadTransactionSet(true, nil)
