@@ -27,13 +27,12 @@ No labelled exception remains. The coordinator's row checks stay for the segment
 A forged file that an earlier release had cloned was still served. The holder of a cloned segment now runs the same proof, with the node's stitched ledgers, before it serves a state file. A false merge
 quarantines the segment, which is then repaired. If the ledger of a commit is above the watermark or unreachable, a file that 3652da2 marked is 503, except to the clients that prove merges themselves.
 
-Still open: commit 3b8b471 wrote no mark, so its segments have the provenance of proven ones. Such a file is served unless a reachable ledger contradicts it. Refusing it would also refuse
-the state files of every present clone while a later segment is unreachable, against W3.
+Commit 3b8b471 wrote no mark, so its segments have the provenance of proven ones. A store now serves any cloned state file only with [its own proof](../merge-proofs.md#cloned-state-files).
 
 ## Test
 
 `TestPendingMergesAreProvenByTheLedgersThatCommitThem` accepts every segment of a chain through protocols 1 to 19, and refuses a replaced, an added and an omitted merge at each level.
-`TestReplayAfterAnUnprovenStateFile` and `TestUnprovenStateFileIsServedOnceItsMergesAreCommitted` cover stored files. `clones/unmarked_cloned_state_file.py` is an expected failure, and its control showed the bug before the fix.
+`TestReplayAfterAnUnprovenStateFile` and `TestUnprovenStateFileIsServedOnceItsMergesAreCommitted` cover stored files. `clones/unmarked_cloned_state_file.py` and `TestClonedStateFileWithoutAProofIsRefused` cover those without a mark.
 
 ## Cost
 

@@ -1,0 +1,55 @@
+# Proving pending merges without replay
+
+No hash covers the pending merges of a state file. [Replay proves them](pending-merges.md), but `scan` and a store that serves a clone execute nothing.
+
+## `scan`
+
+It passed archives from which stellar-core cannot catch up: a false output, an output after protocol 12, and cleared merges before it.
+
+The form follows `HistoryArchiveState::containsValidBuckets`, by the version of the snap above each level. The headers' protocols would give the same answer, but with `--from` those
+headers lie outside the scan, whereas the buckets are read anyway. A state file is kept as 33 indexes into the table of buckets, about 180 bytes.
+
+A merge into level 4 or deeper is in the state file after its commit, or can run again from the one before its start. Levels 2 and 3 have neither: the next ledger commits them, and
+they are merged again before the next checkpoint.
+
+| Option for levels 2 and 3 | Consequence |
+|---|---|
+| The next header, as a clone does | It needs the bucket of that ledger's changes, and so meta or execution |
+| Execute one ledger at each checkpoint | Every snapshot must be indexed on disk. That is most of a sync |
+| Compare the output with its inputs and the newer levels | Chosen |
+
+The output must be the merge of its inputs, less some keys that a newer level has. A key whose newer entry was last modified before the merge began must be absent. A key that changed again
+later may or may not have been in a shadow, so a false output can pass if it differs only in such superseded entries. `inexact_merges` counts the merges that have one: 15 in the 17
+checkpoints of the public network's sample, and 13 in the 15 of stellar-core's chain `all`.
+
+Measured on three cores, from a directory, in three alternated runs, in seconds:
+
+| Archive | Before | After |
+|---|---|---|
+| 255 ledgers, protocol 9 | 0.04, 0.06, 0.10 | 0.03, 0.04, 0.04 |
+| 20,031 ledgers, protocol 19, 355 MB | 2.14, 1.65, 1.77 | 1.75, 1.49, 1.46 |
+| 20,031 ledgers, protocol 9, 255 MB | 1.44, 1.55, 1.59 | 1.78, 1.67, 1.69 |
+| The same, in an earlier series | 1.28, 1.45, 1.55 | 1.83, 2.03, 1.94 |
+| 1,088 public ledgers, protocol 8, 9 MB | 0.09, 0.07, 0.07 | 0.24, 0.19, 0.38 |
+
+The last one is mostly state, which is fetched a second time for the deep merges that the scan's end leaves uncommitted. That happens once for a scan, and only if it ends with such merges.
+
+## Cloned state files
+
+A store proved a cloned state file at each request. If the ledger that commits a merge was absent, it refused only files that their provenance marked as unproven, and commit 3b8b471 had marked none.
+
+| Where to keep the proof | Consequence |
+|---|---|
+| In the provenance of the segment | Each old segment is rewritten, and the mark says nothing about the bytes beside it |
+| In a log of segment IDs | An ID does not cover the pending merges, so a false copy would inherit the mark |
+| In a log of the state files' hashes | Chosen. 20 bytes a checkpoint, valid for any copy, and proven again if it is lost |
+
+New clones are proven again by their stores too, since no stored byte tells them from old ones. That runs on one goroutine, pauses while uploads wait, and did not show in the restore of 8,191 ledgers
+(1.63, 2.60 and 1.31 s against 3.15, 1.79 and 1.66). Requests for its 128 state files took 0.12, 0.06 and 0.06 s against 0.18, 0.13 and 0.13.
+
+The first test of the refusal passed before the fix. It named a false output that no row of the segment had, so the segment's own check found it. Swapping two outputs needs the later ledger.
+
+## What is left
+
+Replay distrusts the stored state file at its start only if the provenance marks it. From reading the code, a replay that continues from a segment of commit 3b8b471 copies a false deep merge
+into its own state files until the ledger that commits it. Distrusting every cloned start would close that, and would make the replay after each clone wait for earlier segments.
