@@ -82,6 +82,13 @@ A declared loss is kept in the coordinator's memory only. A stored one would out
   partner that it had a quorum, which delayed the cold start. The leader now says so only while a quorum answers.
 - **A dead voter beside one with a failing disk stopped the watermark for good,** since replacing either needs a commit. The
   simulator found it in its first 85 runs. After 5 s the leader now gives up its quorum, and a cold start selects other voters.
+- **The leader judged its quorum from the nodes of the next configuration.** A previous voter that was being dropped then did not
+  count although it answered, and beside one dead store the group stood still for good. A bug script found it. The random histories
+  had missed it because they restarted every member at the end, so a second kind now leaves one store dead.
+- **A leader was thought never to remove itself,** since it hands over first. But a previous voter can be elected in the middle of a
+  change that removes it. It then led from outside the configuration. The new histories found that in 8 of 600.
+- **A silent voter was removed even without a replacement,** since two of two is the same quorum as two of three. But it may be only
+  frozen, and could then have stood in for another that dies. It now keeps its vote until another node can take it.
 - **A coordinator named every store as absent during a plain election,** because followers hear only the leader.
 
 ## The exhaustive search

@@ -15,9 +15,11 @@ const (
 	largeVoterCount = 5
 )
 
-// candidate is a live raft node of an admitted member.
+// candidate is a live raft node of an admitted member, or a silent voter.
 type candidate struct {
 	Node
+	// isSilent is true for a voter that does not answer. It keeps its vote until another can take it, since it may return.
+	isSilent   bool
 	isWritable bool
 	// isCaughtUp is true if it has acknowledged the log. No other node gains a vote.
 	isCaughtUp bool
@@ -32,6 +34,7 @@ const (
 	classCoordinator
 	classDraining
 	classUnwritable
+	classSilent
 	classRemoved
 )
 
@@ -39,6 +42,8 @@ func (c *candidate) getClass(state *State) voterClass {
 	switch {
 	case !state.admits(c.memberKey):
 		return classRemoved
+	case c.isSilent:
+		return classSilent
 	case !c.isWritable:
 		return classUnwritable
 	case c.Role == RoleCoordinator:
@@ -49,7 +54,7 @@ func (c *candidate) getClass(state *State) voterClass {
 	return classStore
 }
 
-// planConfiguration returns a copy of state whose raft nodes are exactly candidates, and whose record agrees with them.
+// planConfiguration returns a copy of state whose raft nodes are taken from candidates, and whose record agrees with them.
 // leaderID, unless it is 0, keeps its vote. The voters are ordered from the best.
 func planConfiguration(state *State, candidates []candidate, leaderID uint64) *State {
 	next := *state
@@ -59,6 +64,9 @@ func planConfiguration(state *State, candidates []candidate, leaderID uint64) *S
 	next.Coordinators = slices.Clone(state.Coordinators)
 	hasCoordinator, hasScheduler := false, false
 	for _, c := range candidates {
+		if c.isSilent {
+			continue
+		}
 		if !hasNode(next.Voters, c.RaftID) {
 			next.Learners = append(next.Learners, c.Node)
 		}

@@ -267,15 +267,52 @@ func (h *history) run() error {
 		h.injectFault(meanSteps)
 		h.step()
 	}
-	h.hasFaults = false
 	for _, host := range h.hosts {
-		*host = historyHost{key: host.key, machine: host.machine, disks: host.disks, writing: host.writing, readFloors: host.readFloors}
 		if host.machine == nil {
 			h.startProcess(host)
 		}
 	}
+	return h.expectRecovery()
+}
+
+// runWithOneDeath cuts off and freezes members, and kills one store for good in between. No process restarts.
+func (h *history) runWithOneDeath() error {
+	h.hasFaults = false
+	for _, host := range h.hosts {
+		h.startProcess(host)
+	}
+	for range FailureTimeout / tickInterval {
+		h.step()
+	}
+	generation := h.generation
+	for range 100 + h.IntN(300) {
+		host := h.hosts[h.IntN(len(h.hosts))]
+		switch h.IntN(30) {
+		case 0:
+			host.frozenUntil = h.now.Add(time.Duration(h.Int64N(int64(3 * FailureTimeout))))
+		case 1, 2:
+			host.side = h.IntN(3) / 2
+		}
+		h.step()
+	}
+	// A death in the middle of a cold start stops the node, by design.
+	if slices.ContainsFunc(h.hosts, func(host *historyHost) bool { return host.machine.group == nil }) || h.generation != generation {
+		return h.violation
+	}
+	h.crashProcess(h.hosts[h.IntN(len(h.options.StoreNames))])
+	return h.expectRecovery()
+}
+
+// expectRecovery ends the faults, and requires that the watermark advances and every running member reads it.
+func (h *history) expectRecovery() error {
+	h.hasFaults = false
+	for _, host := range h.hosts {
+		*host = historyHost{key: host.key, machine: host.machine, disks: host.disks, writing: host.writing, readFloors: host.readFloors}
+	}
 	target := h.floor + 3
-	isWaiting := func(host *historyHost) bool { return host.answerTime.IsZero() || h.floor < target }
+	isWaiting := func(host *historyHost) bool {
+		return host.machine != nil && host.answerTime.IsZero() || h.floor < target
+	}
 	for deadline := h.now.Add(time.Minute); h.violation == nil && slices.ContainsFunc(h.hosts, isWaiting); h.step() {
 		if h.now.After(deadline) {
 			return fmt.Errorf("no progress for a minute after the faults: %+v", h.hosts[len(h.hosts)-1].machine.buildStatus())
@@ -296,6 +333,19 @@ func TestRandomHistoriesReadNoLowerWatermarkAndRecover(t *testing.T) {
 		coldStarts += h.coldStarts
 	}
 	t.Logf("%d histories, %d reads, %d cold starts", *historyCount, readCount, coldStarts)
+}
+
+func TestRandomHistoriesSurviveOneDeadStoreAfterPartitions(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4 * *historyCount) {
+		h := newHistory(seed)
+		if len(h.hosts) < smallVoterCount {
+			continue
+		}
+		if err := h.runWithOneDeath(); err != nil {
+			t.Errorf("seed %d, %d members: %v", seed, len(h.hosts), err)
+		}
+	}
 }
 
 // countReadMessages returns the number of messages that 100 reads cost, one after another at a learner.

@@ -83,8 +83,7 @@ func (m *machine) reconcile() {
 		g.leadership = leadership{term: term, activeTimes: map[uint64]time.Time{}, presentTimes: map[string]time.Time{}}
 	}
 	candidates := m.listCandidates()
-	isCandidate := func(voter Node) bool { return findCandidate(candidates, voter.RaftID) != nil }
-	g.leadership.isIsolated = !g.applied.isQuorum(isCandidate)
+	g.leadership.isIsolated = !g.applied.isQuorum(m.isActive)
 	m.recordProgress(candidates)
 	// A leader that hears no quorum may itself be cut off, and must not judge the others.
 	if g.leadership.isIsolated {
@@ -113,8 +112,8 @@ func (m *machine) reconcile() {
 
 func (m *machine) recordProgress(candidates []candidate) {
 	g := m.group
-	writable := slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return !c.isWritable })
-	isStalled := g.leadership.progressIndex == g.applied.Position.Index && !canCommit(g.applied, candidates)
+	writable := slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return c.isSilent || !c.isWritable })
+	isStalled := g.leadership.progressIndex == g.applied.Position.Index && !m.canCommit()
 	// Two writable members are a quorum of three voters. With fewer, a cold start would only end the reads as well.
 	if !isStalled || len(writable) < smallVoterCount/2+1 {
 		g.leadership.progressTime = m.now
@@ -122,12 +121,9 @@ func (m *machine) recordProgress(candidates []candidate) {
 	}
 }
 
-// canCommit reports whether a quorum of the voters of state answers and can write.
-func canCommit(state *State, candidates []candidate) bool {
-	return state.isQuorum(func(voter Node) bool {
-		c := findCandidate(candidates, voter.RaftID)
-		return c != nil && c.isWritable
-	})
+// canCommit reports whether a quorum of the voters answers and can write.
+func (m *machine) canCommit() bool {
+	return m.group.applied.isQuorum(func(voter Node) bool { return m.isActive(voter) && m.isWritable(voter) })
 }
 
 // proposeConfiguration appends next if it differs from the last State.
@@ -154,7 +150,7 @@ func (m *machine) proposeChange(change *pb.ConfChangeV2) {
 	m.drainGroup()
 }
 
-// listCandidates returns the leader, the nodes that answer it, and the live peers that may join.
+// listCandidates returns the leader, the nodes that answer it, the live peers that may join, and the silent voters.
 func (m *machine) listCandidates() []candidate {
 	g := m.group
 	isCaughtUp := map[uint64]bool{}
@@ -166,30 +162,42 @@ func (m *machine) listCandidates() []candidate {
 		return !isNode
 	})
 	self := Node{m.self.Process, g.raftID}
-	candidates := []candidate{{Node: self, isWritable: m.disk.describeFailure(m.now) == "", isCaughtUp: true}}
+	candidates := []candidate{{Node: self, isWritable: m.isWritable(self), isCaughtUp: true}}
 	hasCandidate := map[memberKey]bool{self.memberKey: true}
-	add := func(node Node) {
+	add := func(node Node, isSilent bool) {
 		// A member has one node, so a second process with its name waits until the first has failed.
 		if hasCandidate[node.memberKey] || !g.last.admits(node.memberKey) {
 			return
 		}
 		hasCandidate[node.memberKey] = true
-		p := m.peers[node.ProcessID]
-		isWritable := p == nil || p.header.WriteFailure == ""
-		candidates = append(candidates, candidate{Node: node, isWritable: isWritable, isCaughtUp: isCaughtUp[node.RaftID]})
+		candidates = append(
+			candidates,
+			candidate{Node: node, isSilent: isSilent, isWritable: m.isWritable(node), isCaughtUp: isCaughtUp[node.RaftID]},
+		)
 	}
 	for _, node := range slices.Concat(g.last.Voters, g.last.Learners) {
 		if m.isActive(node) {
-			add(node)
+			add(node, false)
 		}
 	}
 	for _, p := range m.peers.listLive(m.now) {
 		// A node that the leader hears, but that does not answer it, leaves the configuration before it can join again.
 		if _, isNode := isCaughtUp[p.header.Incarnation.RaftID]; !isNode && m.checkAdmission(p) == nil {
-			add(p.getNode())
+			add(p.getNode(), false)
 		}
 	}
+	for _, voter := range g.last.Voters {
+		add(voter, true)
+	}
 	return candidates
+}
+
+func (m *machine) isWritable(node Node) bool {
+	if node.ProcessID == m.self.ProcessID {
+		return m.disk.describeFailure(m.now) == ""
+	}
+	p := m.peers[node.ProcessID]
+	return p == nil || p.header.WriteFailure == ""
 }
 
 func findCandidate(candidates []candidate, raftID uint64) *candidate {
@@ -202,6 +210,9 @@ func findCandidate(candidates []candidate, raftID uint64) *candidate {
 
 // isActive reports whether node has answered the leader within its failure timeout.
 func (m *machine) isActive(node Node) bool {
+	if node.RaftID == m.group.raftID {
+		return true
+	}
 	activeTimes := m.group.leadership.activeTimes
 	if _, isObserved := activeTimes[node.RaftID]; !isObserved {
 		activeTimes[node.RaftID] = m.now
@@ -250,13 +261,13 @@ func (m *machine) describeRefusal(p *peer) string {
 func (m *machine) findSuccessor(next *State, candidates []candidate) *candidate {
 	g := m.group
 	// A new leader answers no read until it has committed an entry.
-	if !canCommit(g.last, candidates) {
+	if !m.canCommit() {
 		return nil
 	}
 	ownClass := findCandidate(candidates, g.raftID).getClass(g.last)
 	for _, voter := range next.Voters {
 		c := findCandidate(candidates, voter.RaftID)
-		if c.isCaughtUp && g.last.isVoter(c.RaftID) && c.getClass(g.last) < ownClass {
+		if c.isCaughtUp && !c.isSilent && g.last.isVoter(c.RaftID) && c.getClass(g.last) < ownClass {
 			return c
 		}
 	}

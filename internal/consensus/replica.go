@@ -56,6 +56,8 @@ func newReplica(raftID, generation uint64, first *State) *replica {
 		ID: raftID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, Storage: snapshotStorage{r.storage, r},
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 		CheckQuorum: true, PreVote: true, AsyncStorageWrites: true,
+		// A previous voter can be elected during a change, and then completes its own removal.
+		StepDownOnRemoval: true,
 		// The leader compares each proposal with its last entry before it appends it.
 		DisableProposalForwarding: true,
 	}
