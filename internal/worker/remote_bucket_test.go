@@ -10,7 +10,9 @@ import (
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
@@ -18,7 +20,7 @@ import (
 
 // lookupFixture is a bucket that takes a second to load, on two stores, each of which answers with its name. The second needs isLoaded.
 type lookupFixture struct {
-	t           *testing.T
+	t           *bubble.T
 	lease       *lease
 	bucket      *remoteBucket
 	isLoading   atomic.Bool
@@ -28,17 +30,20 @@ type lookupFixture struct {
 	firstName   string
 }
 
-// silentStoreTimeout is the stall timeout of the tests with a silent store. A pause of the process can exceed it.
-const silentStoreTimeout = 2 * transport.KeepAliveInterval
-
-func newLookupFixture(t *testing.T, stallTimeout time.Duration) *lookupFixture {
-	base := newFixture(t, chain.CheckpointLedgers-1)
-	w, err := newWorker(base.options, base.memory, base.fs)
+func newLookupFixture(t *bubble.T) *lookupFixture {
+	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
 	requireNoError(t, err)
-	w.storeClient.StallTimeout = stallTimeout
+	options := Options{
+		Name:         "worker-0",
+		Directory:    t.TempDir(),
+		Credentials:  credentials.WithDialer(t.Dial),
+		Coordinators: []string{"unused:1"},
+	}
+	w, err := newWorker(options, newMemoryPlan(MinMemoryBytes, 1), vfs.OS{})
+	requireNoError(t, err)
 	t.Cleanup(w.leaseGroup.Wait)
 	f := &lookupFixture{t: t, bucket: &remoteBucket{}, isLoaded: make(chan struct{})}
-	f.lease = &lease{worker: w, node: &node{identity: base.settings.Identity}, ctx: t.Context()}
+	f.lease = &lease{worker: w, node: &node{identity: protocol.Identity{SegmentSize: testSegmentSize}}, ctx: t.Context()}
 	for _, name := range []string{"a", "b"} {
 		w.stores = append(w.stores, protocol.StoreInfo{Member: protocol.Member{Name: name}, Connected: true, Writable: true})
 	}
@@ -48,7 +53,9 @@ func newLookupFixture(t *testing.T, stallTimeout time.Duration) *lookupFixture {
 		if w.stores[index].Name == f.firstName {
 			handler = f.serveFirst
 		}
-		w.stores[index].Address = base.serve(http.HandlerFunc(handler))
+		listener := t.Listen()
+		go func() { _ = transport.Serve(t.Context(), listener, credentials, http.HandlerFunc(handler)) }()
+		w.stores[index].Address = listener.Addr().String()
 	}
 	f.requireAnswer("first")
 	return f
@@ -56,7 +63,9 @@ func newLookupFixture(t *testing.T, stallTimeout time.Duration) *lookupFixture {
 
 func writeAnswer(response http.ResponseWriter, records string, queueTime time.Duration) {
 	_ = segment.EncodeWrites(response, func(reply io.Writer) error {
-		_, err := reply.Write(append(storeclient.AppendAnswerHeader(nil, chain.Hash{}, int64(time.Second/loadTimePerByte), queueTime), records...))
+		_, err := reply.Write(
+			append(storeclient.AppendAnswerHeader(nil, chain.Hash{}, int64(time.Second/loadTimePerByte), queueTime), records...),
+		)
 		return err
 	})
 }
@@ -96,30 +105,36 @@ func (f *lookupFixture) requireAnswer(expected string) {
 }
 
 func TestLookupsLeaveAnOverloadedStoreOnceTheSecondHasTheBucket(t *testing.T) {
-	f := newLookupFixture(t, testTimeout)
-	f.queueTime.Store(int64(400 * time.Millisecond))
-	f.requireAnswer("first")
-	f.requireAnswer("first")
-	requireEqual(t, "the second store loads before the queries have waited as long", false, f.bucket.isMoving.Load() || f.isLoading.Load())
-	f.requireAnswer("first")
-	testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
-	f.requireAnswer("first")
-	close(f.isLoaded)
-	testutil.WaitUntil(t, "the second store answers", func() bool { return f.getAnswer() == "second" })
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		f.queueTime.Store(int64(400 * time.Millisecond))
+		f.requireAnswer("first")
+		f.requireAnswer("first")
+		requireEqual(t, "the second store loads before the queries have waited as long", false, f.bucket.isMoving.Load() || f.isLoading.Load())
+		f.requireAnswer("first")
+		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+		f.requireAnswer("first")
+		close(f.isLoaded)
+		testutil.WaitUntil(t, "the second store answers", func() bool { return f.getAnswer() == "second" })
+	})
 }
 
 func TestLookupDoesNotWaitForALoadAfterOneStall(t *testing.T) {
-	f := newLookupFixture(t, silentStoreTimeout)
-	f.silentCount.Store(1)
-	f.requireAnswer("first")
-	testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		f.silentCount.Store(1)
+		f.requireAnswer("first")
+		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+	})
 }
 
 func TestLookupLeavesASilentStore(t *testing.T) {
-	f := newLookupFixture(t, silentStoreTimeout)
-	f.silentCount.Store(1 << 30)
-	close(f.isLoaded)
-	f.requireAnswer("second")
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		f.silentCount.Store(1 << 30)
+		close(f.isLoaded)
+		f.requireAnswer("second")
+	})
 }
 
 // setFirstListed makes the worker's list of stores show the first store as connected or not.
@@ -135,22 +150,26 @@ func (f *lookupFixture) setFirstListed(isListed bool) {
 }
 
 func TestLookupsStayWithAStoreThatANewLeaderHasNotListedYet(t *testing.T) {
-	f := newLookupFixture(t, testTimeout)
-	close(f.isLoaded)
-	f.setFirstListed(false)
-	f.requireAnswer("first")
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		close(f.isLoaded)
+		f.setFirstListed(false)
+		f.requireAnswer("first")
+	})
 }
 
 func TestFirstLookupStopsWaitingForALoadOnceTheFirstStoreIsListed(t *testing.T) {
-	f := newLookupFixture(t, testTimeout)
-	f.bucket = &remoteBucket{}
-	f.setFirstListed(false)
-	answers := make(chan string, 1)
-	go func() {
-		answer, _ := f.bucket.query(f.lease, nil)
-		answers <- string(answer)
-	}()
-	testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
-	f.setFirstListed(true)
-	requireEqual(t, "store that answered", "first", <-answers)
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		f.bucket = &remoteBucket{}
+		f.setFirstListed(false)
+		answers := make(chan string, 1)
+		go func() {
+			answer, _ := f.bucket.query(f.lease, nil)
+			answers <- string(answer)
+		}()
+		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+		f.setFirstListed(true)
+		requireEqual(t, "store that answered", "first", <-answers)
+	})
 }
