@@ -57,6 +57,29 @@ That does not cover a slow link between the leader and the voters, so a call als
 
 One window is new. If the last other copy is lost during the one commit that removes a drained store, the store is still removed. Its files remain, and `store add` makes them count again.
 
+## At full size
+
+`BenchmarkCoordinatorAtFullSize` has 187,500 segments, 1,000 workers and 16 stores. Its first run on an overloaded machine took 85 s for one failover. A step over every segment held the leader's mutex for over 2 s, so no heartbeat
+was sent, the stores reconnected, and their new inventories caused the next such step, until the leader resigned. The earlier code sent its heartbeats under the same mutex. A session now sends empty commands while it waits for it, and no later run had that loop.
+
+All figures are measured on 11 cores that other jobs shared, so only the comparison means anything. ad0d03ff needed a patch of the benchmark's stores to run at all. The first six runs were alternated.
+
+| Version | Load average | Failover midway | Failover at the end of the sync | Failover 10 s later | Every coordinator's disk lost |
+|---|---|---|---|---|---|
+| ad0d03ff | 159, 91, 71 | 3.0, 3.4, 5.2 s | 3.2, 4.6, 3.7 s | | 11.7, 18.5, 19.7 s |
+| This design | 108, 84, 114 | 2.9, 2.1, 3.6 s | 4.7, 5.5, 5.0 s | | 5.7, 6.2, 7.1 s |
+| Sending no receipts until the leader works | 118, 183, 314 | 3.0, 2.7, 3.0 s | 4.5, 6.2, 4.1 s | | 7.5, 8.4, 5.9 s |
+| This design again | 318, 337, 350 | 3.5, 3.6, 3.1 s | 7.1, 5.5, 5.5 s | 5.3, 4.9, 4.4 s | 10.5, 10.0, 6.8 s |
+
+The failover at the end of the sync is about 1.2 s slower than before. The last chunks are stitched at once, and the watermark no longer waits for their receipts to be saved, so the new leader must stitch or fetch them again.
+Holding back its own sending showed no gain above the noise, and was not kept. In one profile, the leader's work under its mutex took 2.1 s of CPU: 1.4 s of stitching, 0.5 s for the inventories and 0.2 s to load its replica.
+Of that, 0.4 s compared receipts with themselves, which is now skipped. The target of 3 s is tested in virtual time on a small node, and has not been shown at full size on an idle machine.
+
+## Size
+
+Without tests, `internal/coordinator` went from 15,585 to 12,852 lines. The control plane as a whole grew from 18,537 to 20,618, against a goal of 2,000 fewer: `consensus` had 3,004 lines, `migration` 876, `replication` 667 and `nodestate` 634 at that
+count. The estimate was 1,800 for all four. What did leave is the etcd server.
+
 ## Deleted tests
 
 Each row has the fault that the deleted tests injected, and where it is injected now. Tests without a package are in `internal/coordinator`. Tests that only changed their name for the word "catalog" are omitted.

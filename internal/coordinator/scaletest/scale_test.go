@@ -32,6 +32,8 @@ const (
 	replicaCount    = 2
 	segmentInterval = 200 * time.Millisecond
 	targetLedger    = chain.Sequence(segmentCount*segmentSize - 1)
+	// catchUpDuration lets the standbys receive the receipts of the last chunks, which are stitched all at once.
+	catchUpDuration = 10 * time.Second
 	childVariable   = "SCALETEST_COORDINATOR"
 )
 
@@ -152,7 +154,7 @@ func startPeers(ctx context.Context, b *testing.B, group *sync.WaitGroup, creden
 }
 
 // BenchmarkCoordinatorAtFullSize commits 48M ledgers from 1,000 workers at 5,000
-// segments a second. It kills the leader midway and when synced, and then
+// segments a second. It kills the leader midway, when synced and when idle, and then
 // deletes the directories of all three coordinators.
 func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 	template := child{Directory: b.TempDir(), Secret: transport.GenerateSecret()}
@@ -211,6 +213,9 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 	failOver("midway", func(status *protocol.Status) bool { return status.Progress.Fraction >= 0.5 })
 	measureSecondsUntil(isSynced)
 	failOver("synced", isSynced)
+	time.Sleep(catchUpDuration)
+	measureSecondsUntil(isSynced)
+	failOver("idle", isSynced)
 
 	for _, c := range children {
 		c.kill()
