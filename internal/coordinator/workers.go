@@ -152,6 +152,7 @@ func (w *workerSession) buildCommand() *protocol.WorkerCommand {
 	w.pending = protocol.WorkerCommand{}
 	command.Settings, command.Stores = w.takeUpdates(w.workers.hub)
 	command.Tip = w.workers.scheduler.GetTip()
+	command.StitchedLedger = w.workers.prefix.getStitchedLedger()
 	command.NoWorkLeft = w.noWorkLeft && len(command.Leases) == 0
 	return &command
 }

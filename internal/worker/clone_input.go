@@ -12,7 +12,6 @@ import (
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/httpclient"
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/bucketlist"
@@ -21,20 +20,8 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// The bounds of the delay before a clone source without a definite answer is asked for the input of replay again.
-const (
-	minInputRetryDelay = 250 * time.Millisecond
-	maxInputRetryDelay = 4 * time.Second
-)
-
-// cloneRead is one read of the input of replay from the clone sources of a lease. Their meta contains the headers and the transactions.
-type cloneRead struct {
-	ledgers chain.Range
-	// isPreferred asks the sources that are known to have ledgers before the mirrors.
-	isPreferred bool
-	// read takes ledgers from one origin of source. Its error matches clonesource.ErrWrongData for a failed check.
-	read func(origin clonesource.Origin, source *inputSource) error
-}
+// cloneRead reads a part from one origin of source. Its error matches clonesource.ErrWrongData for a failed check.
+type cloneRead[T any] func(ctx context.Context, origin clonesource.Origin, source *inputSource) (T, error)
 
 // inputSource is a clone source of a lease.
 type inputSource struct {
@@ -42,38 +29,26 @@ type inputSource struct {
 	state *sourceState
 }
 
-// fetchWithCloneSources returns nil once request or fetchFromMirrors has succeeded. While a clone source gives no
-// definite answer, it repeats both up to the transient timeout, since a backup lacks the archive files of a mirror.
-func (l *lease) fetchWithCloneSources(ctx context.Context, request cloneRead, fetchFromMirrors func() error) error {
-	deadline := time.Now().Add(l.node.source.pool.GetTransientTimeout())
+// listPartSources returns the mirrors, which readMirrors asks, and the clone sources of l, for a part of ledgers.
+// With prefersClones, those that are known to have the ledgers and have not failed precede the mirrors.
+func listPartSources[T any](
+	l *lease, ledgers chain.Range, prefersClones bool, read cloneRead[T], readMirrors func(context.Context) (T, error),
+) []partSource[T] {
+	var preferred, others []partSource[T]
 	for _, source := range l.listInputSources() {
-		if request.isPreferred && request.ledgers.Last <= source.End && source.state.inputFailureTime.Load() == 0 && l.readInputSource(ctx, &source, &request) == nil {
-			return nil
+		added := partSource[T]{name: source.Name, role: roleRequired, read: func(ctx context.Context) (T, error) {
+			return readInputSource(ctx, &source, ledgers, read)
+		}}
+		if source.End > 0 && source.End < ledgers.Last {
+			added.role = roleOptional
+		}
+		if prefersClones && ledgers.Last <= source.End && source.state.inputFailureTime.Load() == 0 {
+			preferred = append(preferred, added)
+		} else {
+			others = append(others, added)
 		}
 	}
-	for failureCount := 1; ; failureCount++ {
-		err := fetchFromMirrors()
-		failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err)
-		if !isFailure || len(l.CloneSources) == 0 {
-			return err
-		}
-		combined, isTransient := *failure, false
-		for _, source := range l.listInputSources() {
-			if err = l.readInputSource(ctx, &source, &request); err == nil {
-				return nil
-			}
-			if source.End == 0 || request.ledgers.Last <= source.End {
-				isTransient = isTransient || clonesource.ClassifyAnswer(err) == protocol.AnswerTransient
-				clonesource.AddAnswer(&combined.Failure, source.Name, err)
-			}
-		}
-		if ctx.Err() == nil && (!isTransient || mirror.IsProbe(ctx) || time.Now().After(deadline)) {
-			return &combined
-		}
-		if !wait.Sleep(ctx, wait.ComputeBackoff(minInputRetryDelay, maxInputRetryDelay, failureCount)) {
-			return context.Cause(ctx)
-		}
-	}
+	return slices.Concat(preferred, []partSource[T]{{role: roleMirrors, read: readMirrors}}, others)
 }
 
 // listInputSources returns l.CloneSources, the one that failed most recently last.
@@ -93,52 +68,57 @@ func (l *lease) listInputSources() (sources []inputSource) {
 	return sources
 }
 
-// readInputSource has a store read the source, if this worker has never been able to.
-func (l *lease) readInputSource(ctx context.Context, source *inputSource, request *cloneRead) error {
-	state, store, err := source.state, "", errNoConnectedStore
+// readInputSource has a store read the source, if this worker has never been able to. A source that another has outrun counts as failed.
+func readInputSource[T any](ctx context.Context, source *inputSource, ledgers chain.Range, read cloneRead[T]) (value T, err error) {
+	state, store := source.state, ""
 	if source.URL == clonesource.FoundLocation {
-		store = source.Store
-	} else if err = request.read(state.Source, source); err == nil || clonesource.ClassifyAnswer(err) == protocol.AnswerInvalid || errors.Is(err, httpclient.ErrRetryAfter) {
-		state.hasAnswered.Store(true)
+		store, err = source.Store, errNoConnectedStore
+	} else {
+		value, err = read(ctx, state.Source, source)
+		if err == nil || clonesource.ClassifyAnswer(err) == protocol.AnswerInvalid || errors.Is(err, httpclient.ErrRetryAfter) {
+			state.hasAnswered.Store(true)
+		}
 	}
-	if relays := l.worker.cloner.sources.listRelays(source.URL, store, request.ledgers.First.CheckpointIndex()); len(relays) > 0 && !state.hasAnswered.Load() {
-		err = request.read(relays[0], source)
+	relays := getLease(ctx).worker.cloner.sources.listRelays(source.URL, store, ledgers.First.CheckpointIndex())
+	if len(relays) > 0 && !state.hasAnswered.Load() {
+		value, err = read(ctx, relays[0], source)
 	}
+	isAbandoned := ctx.Err() != nil && !errors.Is(context.Cause(ctx), errSourceNotNeeded)
 	if err == nil {
 		state.inputFailureTime.Store(state.rejectionTime.Load())
-	} else if ctx.Err() == nil && clonesource.ClassifyAnswer(err) == protocol.AnswerTransient {
+	} else if !isAbandoned && clonesource.ClassifyAnswer(err) == protocol.AnswerTransient {
 		state.inputFailureTime.Store(time.Now().UnixNano())
 	}
-	return err
+	return value, err
 }
 
-// readVerifiedMeta passes each of ledgers to visit as ledgermeta.Canonicalize returns it. An error of visit counts as wrong data.
-func readVerifiedMeta(ctx context.Context, origin clonesource.Origin, ledgers chain.Range, visit func(*chain.Ledger) error) error {
-	expected := ledgers.First
-	return origin.ReadMeta(ctx, ledgers, func(record []byte) error {
-		ledger, err := ledgermeta.Canonicalize(slices.Clone(record))
-		if err == nil && ledger.Sequence != expected {
-			err = fmt.Errorf("it is that of ledger %d", ledger.Sequence)
-		}
-		if err == nil {
-			err = visit(&ledger)
-		}
-		if err != nil {
-			return fmt.Errorf("%w: the meta of ledger %d: %w", clonesource.ErrWrongData, expected, err)
-		}
-		expected++
-		activity.Note(ctx)
-		return nil
-	})
+// newOriginReader returns the ledgerReader of origin, whose ledgers have their meta. An error of visit counts as wrong data.
+func newOriginReader(origin clonesource.Origin) ledgerReader {
+	return func(ctx context.Context, ledgers chain.Range, visit func(*chain.Ledger) error) error {
+		expected := ledgers.First
+		return origin.ReadMeta(ctx, ledgers, func(record []byte) error {
+			ledger, err := ledgermeta.Canonicalize(slices.Clone(record))
+			if err == nil && ledger.Sequence != expected {
+				err = fmt.Errorf("it is that of ledger %d", ledger.Sequence)
+			}
+			if err == nil {
+				err = visit(&ledger)
+			}
+			if err != nil {
+				return fmt.Errorf("%w: the meta of ledger %d: %w", clonesource.ErrWrongData, expected, err)
+			}
+			expected++
+			activity.Note(ctx)
+			return nil
+		})
+	}
 }
 
-// fetchHeaderFile is mirror.Pool.GetHeaders with the clone sources, which also have the ledgers after their last header file.
-// The result includes last, a ledger of the checkpoint of request.
-func (l *lease) fetchHeaderFile(ctx context.Context, request mirror.HeaderRequest, last chain.Sequence) (file headerFile) {
+// fetchHeaderFile is mirror.Pool.GetHeaders with every other source. The result includes last, a ledger of the checkpoint of request.
+func (l *lease) fetchHeaderFile(ctx context.Context, request mirror.HeaderRequest, last chain.Sequence) headerFile {
 	ledgers := chain.Range{First: last.CheckpointRange().First, Last: last}
-	read := func(origin clonesource.Origin, source *inputSource) error {
-		file.ledgers, file.mirror = nil, source.Name
-		return readVerifiedMeta(ctx, origin, ledgers, func(ledger *chain.Ledger) error {
+	readHeaders := func(ctx context.Context, read ledgerReader) (file headerFile, err error) {
+		err = read(ctx, ledgers, func(ledger *chain.Ledger) error {
 			if count := len(file.ledgers); count > 0 && ledger.PreviousHash != file.ledgers[count-1].Hash {
 				return fmt.Errorf("previous hash: expected %s, actual %s", file.ledgers[count-1].Hash, ledger.PreviousHash)
 			}
@@ -149,58 +129,109 @@ func (l *lease) fetchHeaderFile(ctx context.Context, request mirror.HeaderReques
 			file.ledgers = append(file.ledgers, *ledger)
 			return nil
 		})
+		return file, err
 	}
-	file.err = l.fetchWithCloneSources(ctx, cloneRead{ledgers, !last.IsCheckpoint(), read}, func() (err error) {
+	readClone := func(ctx context.Context, origin clonesource.Origin, source *inputSource) (headerFile, error) {
+		file, err := readHeaders(ctx, newOriginReader(origin))
+		file.mirror = source.Name
+		return file, err
+	}
+	readMirrors := func(ctx context.Context) (file headerFile, err error) {
 		file.ledgers, file.mirror, err = l.node.source.pool.GetHeaders(ctx, request)
-		return err
-	})
+		return file, err
+	}
+	// A clone source has no header file for the ledgers after its last checkpoint.
+	sources := listPartSources(l, ledgers, !last.IsCheckpoint(), readClone, readMirrors)
+	file, err := readSources(ctx, append(sources, listRecentSources(l, ledgers, readHeaders)...)...)
+	file.err = err
 	return file
 }
 
-// fetchLedgerContent completes ledgers, anchored headers of one checkpoint, with the transactions and the meta of a clone
-// source, or by fetchFromMirrors. The engine proves that meta like any other, if it cannot execute the transactions.
-func (l *lease) fetchLedgerContent(ctx context.Context, ledgers []chain.Ledger, fetchFromMirrors func() error) error {
-	needed := chain.Range{First: ledgers[0].Sequence, Last: ledgers[len(ledgers)-1].Sequence}
-	read := func(origin clonesource.Origin, source *inputSource) error {
-		completed := slices.Clone(ledgers)
-		err := readVerifiedMeta(ctx, origin, needed, func(ledger *chain.Ledger) error {
-			anchored := &completed[ledger.Sequence-needed.First]
-			if anchored.Transactions, anchored.Meta = ledger.Transactions, ledger.Meta; ledger.Hash != anchored.Hash {
-				return fmt.Errorf("hash: expected %s, actual %s", anchored.Hash, ledger.Hash)
-			}
-			return nil
-		})
-		switch {
-		case err != nil:
-			return err
-		case matchesDigests(completed, &l.CloneDigests):
-			l.inputOrigins.Store(needed.First.Checkpoint(), *source)
-			for index := range completed { // A digest settles their content, as it does for a clone.
-				completed[index].IsStitched = completed[index].Sequence <= l.CloneDigests.Last && needed.First == needed.First.CheckpointRange().First
-			}
-		case l.mayUseMeta(&ledgers[len(ledgers)-1]):
-			return fmt.Errorf("%w: neither --content-digest nor the stitched digest proves its meta", clonesource.ErrWrongData)
-		default:
-			for index := range completed {
-				completed[index].Meta = nil
-			}
+// ledgerContent is anchored ledgers with their transactions or their meta.
+type ledgerContent struct {
+	ledgers []chain.Ledger
+	// origin is the clone source that has supplied the meta, or nil.
+	origin *inputSource
+}
+
+// completeLedgers returns headers, anchored ledgers of one checkpoint, with the transactions that read gives, and with its meta if keepsMeta.
+func completeLedgers(ctx context.Context, headers []chain.Ledger, read ledgerReader, keepsMeta bool) (ledgerContent, error) {
+	completed, first := slices.Clone(headers), headers[0].Sequence
+	err := read(ctx, chain.Range{First: first, Last: headers[len(headers)-1].Sequence}, func(ledger *chain.Ledger) error {
+		anchored := &completed[ledger.Sequence-first]
+		if ledger.Hash != anchored.Hash {
+			return fmt.Errorf("hash: expected %s, actual %s", anchored.Hash, ledger.Hash)
 		}
-		copy(ledgers, completed)
+		anchored.Transactions = ledger.Transactions
+		if keepsMeta {
+			anchored.Meta = ledger.Meta
+		}
 		return nil
-	}
-	var mirrorError error
-	err := l.fetchWithCloneSources(ctx, cloneRead{needed, true, read}, func() error {
-		mirrorError = fetchFromMirrors()
-		_, isUnsupported := errors.AsType[*engine.UnsupportedError](mirrorError)
-		if last := &ledgers[len(ledgers)-1]; isUnsupported || mirrorError == nil && last.Meta == nil && l.needsClonedMeta(last) {
-			return newClonedMetaError(needed.First)
-		}
-		return mirrorError
 	})
-	if failure := getFileFailure(err); failure != nil && len(failure.Answers) == 0 {
-		return mirrorError // No clone source reaches these ledgers, so the engine asks for a meta source.
+	return ledgerContent{ledgers: completed}, err
+}
+
+// readClonedContent is the cloneRead of the content of headers. The engine proves its meta like any other, if it cannot execute the transactions.
+func (l *lease) readClonedContent(ctx context.Context, headers []chain.Ledger, origin clonesource.Origin, source *inputSource) (ledgerContent, error) {
+	content, err := completeLedgers(ctx, headers, newOriginReader(origin), true)
+	first, ledgers := headers[0].Sequence, content.ledgers
+	switch {
+	case err != nil:
+	case matchesDigests(ledgers, &l.CloneDigests):
+		content.origin = source
+		for index := range ledgers { // A digest settles their content, as it does for a clone.
+			ledgers[index].IsStitched = ledgers[index].Sequence <= l.CloneDigests.Last && first == first.CheckpointRange().First
+		}
+	case l.mayUseMeta(&headers[len(headers)-1]):
+		err = fmt.Errorf("%w: neither --content-digest nor the stitched digest proves its meta", clonesource.ErrWrongData)
+	default:
+		for index := range ledgers {
+			ledgers[index].Meta = nil
+		}
 	}
-	return err
+	return content, err
+}
+
+// fetchLedgerContent returns headers, anchored ledgers of one checkpoint, with their transactions or their meta. fillFromMirrors
+// sets those in its argument. Unless needsMeta, the stores and the network are sources too; their meta is read by fetchMeta.
+func (l *lease) fetchLedgerContent(
+	ctx context.Context, headers []chain.Ledger, needsMeta bool, fillFromMirrors func(context.Context, []chain.Ledger) error,
+) ([]chain.Ledger, error) {
+	last := &headers[len(headers)-1]
+	needed, needsClone := chain.Range{First: headers[0].Sequence, Last: last.Sequence}, l.needsClonedMeta(last)
+	hasClone := len(l.CloneSources) > 0
+	var withoutMeta ledgerContent // from the mirrors, as is unsupportedError
+	var unsupportedError error
+	readMirrors := func(ctx context.Context) (ledgerContent, error) {
+		content := ledgerContent{ledgers: slices.Clone(headers)}
+		err := fillFromMirrors(ctx, content.ledgers)
+		_, isUnsupported := errors.AsType[*engine.UnsupportedError](err)
+		if hasClone && (isUnsupported || err == nil && needsClone && content.ledgers[len(headers)-1].Meta == nil) {
+			withoutMeta, unsupportedError = content, err
+			return content, newClonedMetaError(needed.First)
+		}
+		return content, err
+	}
+	readClone := func(ctx context.Context, origin clonesource.Origin, source *inputSource) (ledgerContent, error) {
+		return l.readClonedContent(ctx, headers, origin, source)
+	}
+	sources := listPartSources(l, needed, true, readClone, readMirrors)
+	for index := range findMirrors(sources) {
+		sources[index].isExclusive = l.mayUseMeta(last) && needed.First <= l.CloneDigests.Last // Other meta may have another digest.
+	}
+	if !needsMeta && (!needsClone || !hasClone) {
+		sources = append(sources, listRecentSources(l, needed, func(ctx context.Context, read ledgerReader) (ledgerContent, error) {
+			return completeLedgers(ctx, headers, read, false)
+		})...)
+	}
+	content, err := readSources(ctx, sources...)
+	if failure := getFileFailure(err); failure != nil && len(failure.Answers) == 0 && withoutMeta.ledgers != nil {
+		return withoutMeta.ledgers, unsupportedError // No clone source reaches these ledgers, so the engine asks for a meta source.
+	}
+	if err == nil && content.origin != nil {
+		l.inputOrigins.Store(needed.First.Checkpoint(), *content.origin)
+	}
+	return content.ledgers, err
 }
 
 // needsClonedMeta reports whether the engine closes ledger from meta, of which it has no other source.
@@ -237,8 +268,11 @@ func (l *lease) addClonedMeta(start *chain.Ledger) (*chain.Ledger, error) {
 	if start == nil || start.Meta != nil || !l.needsClonedMeta(start) {
 		return start, nil
 	}
-	ledgers := []chain.Ledger{*start}
-	return &ledgers[0], l.fetchLedgerContent(l.ctx, ledgers, func() error { return nil })
+	ledgers, err := l.fetchLedgerContent(l.ctx, []chain.Ledger{*start}, true, func(context.Context, []chain.Ledger) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	return &ledgers[0], nil
 }
 
 func newClonedMetaError(ledger chain.Sequence, answers ...protocol.MirrorAnswer) error {

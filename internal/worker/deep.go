@@ -63,14 +63,8 @@ func (d *deepSource) GetHeaders(ctx context.Context, checkpoint chain.Sequence) 
 
 // GetState implements deeplevels.Source. The stores come second, because one asks all others.
 func (d *deepSource) GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error) {
-	source := d.getLease().node.source
-	data, err := source.pool.GetState(ctx, checkpoint)
-	if getFileFailure(err) != nil {
-		if stored := source.fetchStoredState(ctx, checkpoint); stored != nil {
-			return stored, nil
-		}
-	}
-	return data, err
+	mirrors, stores := d.getLease().node.source.getStateSources(checkpoint)
+	return readSources(ctx, mirrors, stores)
 }
 
 // GetLevels implements bucketlist.DeepSource. It also starts to prepare the following changes.

@@ -60,11 +60,16 @@ type fakeStore struct {
 	segments    map[chain.Range][]byte
 	receipts    map[chain.Range]chain.Receipt
 	refusal     error
+	// stitchedMeta is nil until stitchSegments.
+	stitchedMeta atomic.Pointer[map[chain.Sequence][]byte]
 }
 
 func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if strings.HasPrefix(request.URL.Path, storeclient.ObjectsPath) {
 		s.receiveObject(writer, request)
+		return
+	}
+	if s.serveStitchedMeta(writer, request) {
 		return
 	}
 	if request.Method != http.MethodPut {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,7 @@ func (f *follower) closePage(ledgers []chain.Ledger) (err error) {
 	case first.Sequence == 1:
 		err = f.start(f.openReplayer(nil))
 	case f.replayer == nil || first.Sequence > f.replayer.ledger+1:
-		err = f.catchUp(chain.Anchor{Ledger: first.Sequence - 1, Hash: first.PreviousHash}, first.Sequence-1)
+		err = f.catchUp(chain.Anchor{Ledger: first.Sequence - 1, Hash: first.PreviousHash})
 	}
 	for err == nil && len(ledgers) > 0 {
 		count := min(len(ledgers), int(ledgers[0].Sequence.Checkpoint()-ledgers[0].Sequence)+1)
@@ -115,22 +116,36 @@ func (f *follower) closeLedgers(ledgers []chain.Ledger, tip chain.Sequence) (err
 	return err
 }
 
-// catchUp closes the ledgers up to last from the mirrors, anchored by a header
-// walk from top, which is at or above last. It loads the start snapshot if need be.
-func (f *follower) catchUp(top chain.Anchor, last chain.Sequence) error {
-	next := chain.Sequence(f.replayed.Load()) + 1
+// catchUp closes the ledgers up to top, which the network no longer retains, anchored by a header walk. It loads the start snapshot if need be.
+func (f *follower) catchUp(top chain.Anchor) error {
 	if err := f.waitForPublication(top); err != nil {
 		return err
 	}
+	return f.replayThrough(top)
+}
+
+// replayBelow closes the ledgers up to the lease's highest anchor below the header file that walkError reports. It returns the lowest failure.
+func (f *follower) replayBelow(walkError error) error {
+	file := getFileFailure(walkError)
+	for _, anchor := range slices.Backward(f.Anchors) {
+		if file != nil && anchor.Ledger < file.Range.First && uint32(anchor.Ledger) > f.replayed.Load() {
+			return cmp.Or(f.replayThrough(anchor), walkError)
+		}
+	}
+	return walkError
+}
+
+func (f *follower) replayThrough(top chain.Anchor) error {
+	next, last := chain.Sequence(f.replayed.Load())+1, top.Ledger
 	start, anchors := top, []chain.Anchor(nil)
 	if top.Ledger >= next {
 		walk, err := f.walkHeaders(chain.Range{First: next, Last: top.Ledger}, &top)
 		if err != nil {
-			return err
+			return f.replayBelow(err)
 		}
 		start, anchors = chain.Anchor{Ledger: next - 1, Hash: walk.PreviousHash}, walk.Hashes
 	}
-	input := startPrefetcher(f.lease, slices.DeleteFunc(anchors, func(anchor chain.Anchor) bool { return anchor.Ledger > last }), f.worker.memory.input)
+	input := startPrefetcher(f.lease, anchors, f.worker.memory.input)
 	defer input.stop()
 	if f.replayer == nil {
 		if err := f.start(f.openAnchoredReplayer(start)); err != nil {
@@ -151,22 +166,32 @@ func (f *follower) catchUp(top chain.Anchor, last chain.Sequence) error {
 	return nil
 }
 
-// waitForPublication waits until a mirror or a clone source has the checkpoint of anchor, or for publicationGrace.
+// waitForPublication waits until some source has the ledger of anchor, or for publicationGrace.
 // A failed probe is never reported: it does not retry, so it proves no lack of a good copy.
 func (f *follower) waitForPublication(anchor chain.Anchor) error {
-	if slices.ContainsFunc(f.CloneSources, func(source protocol.CloneSource) bool { return source.End >= anchor.Ledger.Checkpoint() }) {
-		return nil // A backup has the checkpoint's ledgers, but not the state file that probePublication requests.
+	if f.isStored(anchor) {
+		return nil
 	}
 	// A backup never publishes the state file. The coordinator supplies the clone sources after the failure of a lease without them.
 	if f.waitForCheckpoint(anchor); f.ctx.Err() != nil || f.node.hasOnlyBackups.Load() {
 		return context.Cause(f.ctx)
 	}
 	for startTime := time.Now(); time.Since(startTime) < publicationGrace; {
-		if f.node.source.probePublication(f.ctx, anchor) == nil || !wait.Sleep(f.ctx, publicationRetryInterval) {
+		if f.isPublished(anchor) || !wait.Sleep(f.ctx, publicationRetryInterval) {
 			break
 		}
 	}
 	return context.Cause(f.ctx)
+}
+
+// isStored reports whether the node's stores or a clone source have the ledger of anchor.
+func (f *follower) isStored(anchor chain.Anchor) bool {
+	hasLedger := func(source protocol.CloneSource) bool { return source.End >= anchor.Ledger }
+	return f.node.getStitchedLedger() >= anchor.Ledger || slices.ContainsFunc(f.CloneSources, hasLedger)
+}
+
+func (f *follower) isPublished(anchor chain.Anchor) bool {
+	return f.isStored(anchor) || f.node.source.probePublication(f.ctx, anchor) == nil
 }
 
 // waitForCheckpoint waits until the checkpoint of anchor has closed, or the lease ends. A mirror may show that before the network does.
@@ -179,7 +204,7 @@ func (f *follower) waitForCheckpoint(anchor chain.Anchor) {
 				return
 			}
 		}
-		if f.node.source.probePublication(f.ctx, anchor) == nil || !wait.Sleep(f.ctx, maxPollInterval) {
+		if f.isPublished(anchor) || !wait.Sleep(f.ctx, maxPollInterval) {
 			return
 		}
 		if time.Since(startTime) > problemDelay {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/engine/none"
@@ -29,6 +31,12 @@ type node struct {
 	// network is nil while no network URL is configured.
 	network     atomic.Pointer[tip.Client]
 	networkURLs []string
+	// oldestNetworkLedger is where the network's window started when it last refused an older ledger, or 0.
+	oldestNetworkLedger atomic.Uint32
+	networkReads        *semaphore.Weighted
+	stitchedLedger      atomic.Uint32
+	// outrunTime is when another source last answered while the mirrors were silent, in Unix nanoseconds.
+	outrunTime atomic.Int64
 	// hasOnlyBackups is true while every mirror is a backup.
 	hasOnlyBackups atomic.Bool
 }
@@ -55,6 +63,7 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 		return nil, err
 	}
 	n := &node{identity: identity, networkID: archive.ComputeNetworkID(identity.Passphrase), source: &source{worker: w, pool: pool}}
+	n.networkReads = semaphore.NewWeighted(maxNetworkReads)
 	n.meta = datalake.NewSource(identity.Passphrase)
 	options := meta.Options{Passphrase: identity.Passphrase, Buckets: w.buckets, Source: n.source, Meta: n.meta, GetCheckpointHeaders: n.source.getCheckpointHeaders, Warn: func(warning error) {
 		w.problems.addWarning(protocol.PartyReplay, warning)
@@ -92,6 +101,7 @@ func (n *node) applySettings(settings *protocol.Settings) error {
 			client.RequirePassphrase(n.identity.Passphrase)
 		}
 		n.networkURLs = settings.NetworkURLs
+		n.oldestNetworkLedger.Store(0)
 		if previous := n.network.Swap(client); previous != nil {
 			previous.Close()
 		}
@@ -106,13 +116,18 @@ func (n *node) applySettings(settings *protocol.Settings) error {
 	return n.source.pool.Configure(config)
 }
 
-// announceTip passes the coordinator's tip to the network client. A nil n is allowed.
-func (n *node) announceTip(ledger chain.Sequence) {
+func (n *node) getStitchedLedger() chain.Sequence { return chain.Sequence(n.stitchedLedger.Load()) }
+
+// announceLedgers records which ledgers the stores and the network have. A nil n is allowed.
+func (n *node) announceLedgers(command *protocol.WorkerCommand) {
 	if n == nil {
 		return
 	}
+	if command.StitchedLedger > 0 { // A new leader may not know it yet.
+		n.stitchedLedger.Store(uint32(command.StitchedLedger))
+	}
 	if client := n.network.Load(); client != nil {
-		client.AnnounceLedger(ledger)
+		client.AnnounceLedger(command.Tip)
 	}
 }
 

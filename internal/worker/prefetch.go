@@ -154,16 +154,17 @@ func (l *lease) fetchInput(ctx context.Context, anchor chain.Anchor, reserve fun
 	if err != nil {
 		return nil, err
 	}
-	sizeBytes := estimateInputBytes(ledgers)
-	fetchFromMirrors := func() error { return l.node.source.pool.GetTransactions(ctx, ledgers) }
-	if prover, ok := l.node.engine.(*meta.Engine); ok && prover.NeedsMeta(ledgers) {
-		sizeBytes *= metaSizeFactor
-		fetchFromMirrors = func() error { return l.fetchMeta(ctx, ledgers) }
-	} else if len(l.CloneSources) > 0 {
+	prover, isProver := l.node.engine.(*meta.Engine)
+	needsMeta := isProver && prover.NeedsMeta(ledgers)
+	sizeBytes, fillFromMirrors := estimateInputBytes(ledgers), l.node.source.pool.GetTransactions
+	if needsMeta {
+		fillFromMirrors = l.fetchMeta
+	}
+	if needsMeta || len(l.CloneSources) > 0 {
 		sizeBytes *= metaSizeFactor
 	}
 	reserve(sizeBytes)
-	err = l.fetchLedgerContent(ctx, ledgers, fetchFromMirrors)
+	ledgers, err = l.fetchLedgerContent(ctx, ledgers, needsMeta, fillFromMirrors)
 	return ledgers, wrapPartError(err, protocol.Part{Kind: protocol.PartContent, Anchor: anchor})
 }
 

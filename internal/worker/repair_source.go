@@ -19,82 +19,88 @@ import (
 type repairSource struct{ *source }
 
 // GetState implements engine.Source.
-func (s repairSource) GetState(ctx context.Context, checkpoint *chain.Ledger) (content []byte, err error) {
-	read := func(origin clonesource.Origin, _ *inputSource) (err error) {
-		if content, err = origin.ReadFile(ctx, archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint.Sequence}); err != nil {
-			return err
+func (s repairSource) GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error) {
+	readClone := func(ctx context.Context, origin clonesource.Origin, _ *inputSource) ([]byte, error) {
+		content, err := origin.ReadFile(ctx, archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint.Sequence})
+		if err != nil {
+			return nil, err
 		}
 		if _, err := archive.VerifyState(content, checkpoint); err != nil {
-			return fmt.Errorf("%w: %w", clonesource.ErrWrongData, err)
+			return nil, fmt.Errorf("%w: %w", clonesource.ErrWrongData, err)
 		}
-		return nil
+		return content, nil
 	}
-	err = getLease(ctx).fetchWithCloneSources(ctx, cloneRead{ledgers: checkpoint.Sequence.CheckpointRange(), read: read}, func() (err error) {
-		content, err = s.source.GetState(ctx, checkpoint)
-		return err
-	})
-	return content, err
+	readMirrors := func(ctx context.Context) ([]byte, error) { return s.source.GetState(ctx, checkpoint) }
+	return readSources(ctx, listPartSources(getLease(ctx), checkpoint.Sequence.CheckpointRange(), false, readClone, readMirrors)...)
 }
 
 // GetCheckpointBucket implements meta.RepairSource.
 func (s repairSource) GetCheckpointBucket(ctx context.Context, checkpoint chain.Sequence, hash chain.Hash, consume func(io.Reader) error) error {
 	l := getLease(ctx)
-	var verified io.Reader
-	read := func(origin clonesource.Origin, _ *inputSource) error {
+	readClone := func(ctx context.Context, origin clonesource.Origin, _ *inputSource) (io.Reader, error) {
 		content, err := origin.ReadFile(ctx, archive.File{Category: archive.CategoryBucket, Checkpoint: checkpoint, Bucket: hash})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if actual := chain.Hash(sha256.Sum256(content)); actual != hash {
-			return fmt.Errorf("%w: bucket hash: expected %s, actual %s", clonesource.ErrWrongData, hash, actual)
+			return nil, fmt.Errorf("%w: bucket hash: expected %s, actual %s", clonesource.ErrWrongData, hash, actual)
 		}
-		verified = bytes.NewReader(content)
-		return nil
+		return bytes.NewReader(content), nil
 	}
-	err := l.fetchWithCloneSources(ctx, cloneRead{ledgers: checkpoint.CheckpointRange(), read: read}, func() error {
+	isConsumed := false
+	readMirrors := func(ctx context.Context) (io.Reader, error) {
 		// The stores index their buckets, whereas a backup is searched one segment at a time.
-		return s.fetchBucket(ctx, hash, bucketHome{key: binary.BigEndian.Uint64(hash[:])}, len(l.CloneSources) > 0, consume)
-	})
-	if verified != nil {
-		return consume(verified)
+		err := s.fetchBucket(ctx, hash, bucketHome{key: binary.BigEndian.Uint64(hash[:])}, len(l.CloneSources) > 0, consume)
+		isConsumed = err == nil
+		return nil, err
 	}
-	return err
+	verified, err := readSources(ctx, listPartSources(l, checkpoint.CheckpointRange(), false, readClone, readMirrors)...)
+	if err != nil || isConsumed {
+		return err
+	}
+	return consume(verified)
 }
 
 // ListLaterMeta implements meta.RepairSource.
 func (s repairSource) ListLaterMeta(ctx context.Context, ledgers []chain.Ledger) ([]engine.MetaCopy, error) {
 	l, needed := getLease(ctx), chain.Range{First: ledgers[0].Sequence, Last: ledgers[len(ledgers)-1].Sequence}
 	copies := l.node.meta.ListCopies(ctx, ledgers)
-	request := cloneRead{ledgers: needed, read: func(origin clonesource.Origin, source *inputSource) error {
+	readCopy := func(ctx context.Context, origin clonesource.Origin, source *inputSource) (engine.MetaCopy, error) {
 		filled := slices.Clone(ledgers)
-		err := readVerifiedMeta(ctx, origin, needed, func(ledger *chain.Ledger) error {
+		err := newOriginReader(origin)(ctx, needed, func(ledger *chain.Ledger) error {
 			filled[ledger.Sequence-needed.First].Meta = ledger.Meta
 			return nil
 		})
-		if err == nil {
-			copies = append(copies, engine.MetaCopy{Source: source.Name, Ledgers: filled})
-		}
-		return err
-	}}
+		return engine.MetaCopy{Source: source.Name, Ledgers: filled}, err
+	}
 	for _, source := range l.listInputSources() {
-		_ = l.readInputSource(ctx, &source, &request) // Another source's copy may suffice.
+		if cloned, err := readInputSource(ctx, &source, needed, readCopy); err == nil { // Another source's copy may suffice.
+			copies = append(copies, cloned)
+		}
 	}
 	if len(copies) > 0 || len(l.CloneSources) == 0 {
 		return copies, nil
 	}
-	err := l.fetchWithCloneSources(ctx, request, func() error { return newClonedMetaError(needed.First) })
-	return copies, err
+	cloned, err := readOnlyCloneSources(ctx, needed, readCopy)
+	if err != nil {
+		return nil, err
+	}
+	return []engine.MetaCopy{cloned}, nil
 }
 
 // readClonedMeta implements meta.Options.ReadClonedMeta.
-func readClonedMeta(ctx context.Context, needed chain.Range) (ledgers []chain.Ledger, err error) {
-	read := func(origin clonesource.Origin, _ *inputSource) error {
-		ledgers = nil
-		return readVerifiedMeta(ctx, origin, needed, func(ledger *chain.Ledger) error {
+func readClonedMeta(ctx context.Context, needed chain.Range) ([]chain.Ledger, error) {
+	return readOnlyCloneSources(ctx, needed, func(ctx context.Context, origin clonesource.Origin, _ *inputSource) (ledgers []chain.Ledger, err error) {
+		err = newOriginReader(origin)(ctx, needed, func(ledger *chain.Ledger) error {
 			ledgers = append(ledgers, *ledger)
 			return nil
 		})
-	}
-	err = getLease(ctx).fetchWithCloneSources(ctx, cloneRead{ledgers: needed, read: read}, func() error { return newClonedMetaError(needed.First) })
-	return ledgers, err
+		return ledgers, err
+	})
+}
+
+// readOnlyCloneSources reads meta of ledgers that no mirror can supply.
+func readOnlyCloneSources[T any](ctx context.Context, ledgers chain.Range, read cloneRead[T]) (T, error) {
+	refuse := func(context.Context) (value T, _ error) { return value, newClonedMetaError(ledgers.First) }
+	return readSources(ctx, listPartSources(getLease(ctx), ledgers, false, read, refuse)...)
 }

@@ -20,7 +20,7 @@ import (
 type source struct {
 	worker *worker
 	pool   *mirror.Pool
-	// verifiedCheckpoint is the highest checkpoint whose header file matched an anchor.
+	// verifiedCheckpoint is the highest checkpoint whose header file, from a mirror or a clone source, matched an anchor.
 	verifiedCheckpoint atomic.Uint32
 }
 
@@ -44,7 +44,7 @@ func (s *source) noteVerified(ledger chain.Sequence) {
 // getHeaders returns the proven headers of the checkpoint of anchor, up to anchor.
 func (s *source) getHeaders(ctx context.Context, anchor chain.Anchor) ([]chain.Ledger, error) {
 	file := s.getHeaderFile(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor})
-	if file.err == nil {
+	if file.err == nil && file.mirror != "" {
 		s.noteVerified(anchor.Ledger)
 	}
 	return file.ledgers, wrapPartError(file.err, protocol.Part{Kind: protocol.PartHeaders, Anchor: anchor})
@@ -82,12 +82,12 @@ func (s *source) probePublication(ctx context.Context, anchor chain.Anchor) erro
 // GetState implements engine.Source.
 func (s *source) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
 	l := getLease(ctx)
+	mirrors, stores := s.getStateSources(checkpoint)
 	isLoading := l.isLoading.Load()
-	if isLoading {
-		data = s.fetchStoredState(ctx, checkpoint)
-	}
-	if data == nil {
-		data, err = s.pool.GetState(ctx, checkpoint)
+	if isLoading { // The stores are asked again while the mirrors fail, since an earlier chunk may upload the file.
+		data, err = readSources(ctx, stores, mirrors)
+	} else {
+		data, err = mirrors.read(ctx)
 	}
 	if err != nil || !isLoading {
 		return data, wrapPartError(err, protocol.Part{Kind: protocol.PartState, Anchor: getAnchor(checkpoint)})
@@ -99,16 +99,22 @@ func (s *source) GetState(ctx context.Context, checkpoint *chain.Ledger) (data [
 	return data, err
 }
 
-// fetchStoredState returns the verified state file of checkpoint from a segment, without unproven pending merges, or nil.
-func (s *source) fetchStoredState(ctx context.Context, checkpoint *chain.Ledger) []byte {
+func (s *source) getStateSources(checkpoint *chain.Ledger) (mirrors, stores partSource[[]byte]) {
+	mirrors = partSource[[]byte]{role: roleMirrors, read: func(ctx context.Context) ([]byte, error) { return s.pool.GetState(ctx, checkpoint) }}
+	stores = partSource[[]byte]{role: roleOptional, read: func(ctx context.Context) ([]byte, error) { return s.fetchStoredState(ctx, checkpoint) }}
+	return mirrors, stores
+}
+
+// fetchStoredState returns the verified state file of checkpoint from a segment, without unproven pending merges.
+func (s *source) fetchStoredState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error) {
 	state := s.getStoredState(ctx, checkpoint)
 	if state == nil {
-		return nil
+		return nil, fmt.Errorf("no store has the state file of checkpoint %d", checkpoint.Sequence)
 	}
 	if slices.Contains(getLease(ctx).UnprovenStates, checkpoint.Sequence) {
 		state.ClearPendingMerges()
 	}
-	return state.Encode()
+	return state.Encode(), nil
 }
 
 // getStoredState implements pendingmerge.Resolver.GetStoredState.

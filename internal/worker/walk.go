@@ -16,7 +16,7 @@ const walkWindow = 128
 // headerFile is the outcome of one fetch of a header file.
 type headerFile struct {
 	ledgers []chain.Ledger
-	mirror  string // URL without credentials
+	mirror  string // URL without credentials; empty for the stores and the network
 	err     error
 }
 
@@ -44,7 +44,12 @@ func (l *lease) walkHeaders(ledgers chain.Range, top *chain.Anchor) (*protocol.W
 	for result.First > ledgers.First {
 		link := chain.Anchor{Ledger: result.First - 1, Hash: result.PreviousHash}
 		isAnchored := top != nil || link.Ledger < ledgers.Last
-		file := fetcher.takeFile(link.Ledger.CheckpointIndex())
+		var file headerFile
+		if top != nil && !link.Ledger.IsCheckpoint() { // A source may end at top, before the end of its checkpoint.
+			file = l.node.source.getHeaderFile(l.ctx, mirror.HeaderRequest{Checkpoint: link.Ledger, Anchor: &link})
+		} else {
+			file = fetcher.takeFile(link.Ledger.CheckpointIndex())
+		}
 		first := link.Ledger.CheckpointRange().First
 		if isAnchored && file.err == nil && file.ledgers[link.Ledger-first].Hash != link.Hash {
 			fetcher.avoidMirror(file.mirror)
@@ -62,7 +67,7 @@ func (l *lease) walkHeaders(ledgers chain.Range, top *chain.Anchor) (*protocol.W
 		if !slices.Contains(result.Mirrors, file.mirror) {
 			result.Mirrors = append(result.Mirrors, file.mirror)
 		}
-		if top != nil {
+		if top != nil && file.mirror != "" {
 			l.node.source.noteVerified(link.Ledger)
 		}
 		l.noteActivity()

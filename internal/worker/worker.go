@@ -158,7 +158,7 @@ func (w *worker) applyCommand(_ context.Context, command *protocol.WorkerCommand
 			return &transport.RefusedError{Reason: "the coordinator's settings are unusable: " + err.Error()}
 		}
 	}
-	w.node.announceTip(command.Tip)
+	w.node.announceLedgers(command)
 	if command.Stores != nil {
 		w.stores = command.Stores
 		close(w.storesChanged)

@@ -1,4 +1,4 @@
-# Open: A clone stalls if its source ends in the checkpoint where the endpoint's retention starts
+# A clone stalls if its source ends in the checkpoint where the endpoint's retention starts
 
 ## Found by
 
@@ -14,11 +14,11 @@ By reading, there are several. The monitor asks the network for the source's las
 
 ## Fix
 
-None. An attempt anchored the source's last ledger, and skipped the probes if a source has the needed ledger. The watermark rose from 0 to 447, but all four variants still stalled, so it was dropped.
+[Every lease uses every source](../lease-sources.md). Before that it was left open. An attempt anchored the source's last ledger, and skipped the probes if a source has the needed ledger. The watermark rose from 0 to 447, but all four variants still stalled, so it was dropped.
 
 ## Test
 
-`clones/clone_stalls_at_start_of_retention.py`, as an expected failure.
+`clones/clone_stalls_at_start_of_retention.py`.
 
 ## Cost
 

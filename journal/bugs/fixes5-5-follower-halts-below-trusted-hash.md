@@ -1,4 +1,4 @@
-# Open: with a network, a missing header file halts the sync below the highest trusted hash
+# With a network, a missing header file halts the sync below the highest trusted hash
 
 ## Found by
 
@@ -14,11 +14,11 @@ No chunk replays the followers' segment, although 512 to 575 are anchored. A fol
 
 ## Fix
 
-None was tried. It needs a change to how chunks and followers share a segment.
+[Every lease uses every source](../lease-sources.md). Before that it was left open. It needs a change to how chunks and followers share a segment.
 
 ## Test
 
-`following/follower_halts_below_trusted_hash.py`, as an expected failure.
+`following/follower_halts_below_trusted_hash.py`.
 
 ## Cost
 

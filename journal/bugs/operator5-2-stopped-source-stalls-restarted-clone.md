@@ -1,4 +1,4 @@
-# Open: a clone whose source is shut down takes 10 minutes to catch up from a complete endpoint
+# A clone whose source is shut down takes 10 minutes to catch up from a complete endpoint
 
 ## Found by
 
@@ -14,11 +14,11 @@ A finished clone without a `--mirror` restarted over one segment behind an endpo
 
 ## Fix
 
-None was tried. The scheduler does not know which ledgers the endpoint retains, and would have to run a follower from the watermark beside the one at the tip. That is not a small change.
+[Every lease uses every source](../lease-sources.md). Before that it was left open. The scheduler does not know which ledgers the endpoint retains, and would have to run a follower from the watermark beside the one at the tip. That is not a small change.
 
 ## Test
 
-`clones/dead_source_stalls_restarted_clone.py` is an expected failure.
+`clones/dead_source_stalls_restarted_clone.py`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: a mirror outage halts a node although its endpoint has every ledger
+# A mirror outage halts a node although its endpoint has every ledger
 
 ## Found by
 
@@ -14,11 +14,11 @@ That of [the stall after the shutdown of a clone source](operator5-2-stopped-sou
 
 ## Fix
 
-None was tried, for the reason given there.
+[Every lease uses every source](../lease-sources.md). Before that it was left open.
 
 ## Test
 
-`following/mirror_outage_halts_beside_endpoint.py` is an expected failure.
+`following/mirror_outage_halts_beside_endpoint.py`.
 
 ## Cost
 

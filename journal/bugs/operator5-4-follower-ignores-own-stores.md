@@ -1,4 +1,4 @@
-# Open: a new follower does not read the stitched ledgers of its segment from the node's stores
+# A new follower does not read the stitched ledgers of its segment from the node's stores
 
 ## Found by
 
@@ -14,11 +14,11 @@ A restored node without a mirror had followed beyond the backup's last segment. 
 
 ## Fix
 
-None was tried.
+[Every lease uses every source](../lease-sources.md). Before that it was left open.
 
 ## Test
 
-`clones/worker_kill_stalls_restored_node.py` is an expected failure.
+`clones/worker_kill_stalls_restored_node.py`.
 
 ## Cost
 

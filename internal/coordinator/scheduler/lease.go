@@ -89,6 +89,9 @@ func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease)
 	message.ID = s.newLeaseID()
 	if message.Kind == protocol.LeaseReplay {
 		message.Anchors = s.config.Anchors.List(message.Range)
+	} else if message.Kind == protocol.LeaseFollow {
+		first := message.Range.First
+		message.Anchors = s.config.Anchors.List(chain.Range{First: first, Last: s.size.Range(s.size.Index(first) + 1).Last})
 	}
 	if message.Kind != protocol.LeaseWalk {
 		checkpoints := bucketlist.ListProofCheckpoints(message.Range.First - 1)

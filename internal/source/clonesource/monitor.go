@@ -157,7 +157,12 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 		}
 		if manifest != nil && m.options.GetAnchor != nil && !source.isDiscovered {
 			callContext, cancel := context.WithTimeout(ctx, pollInterval)
-			m.advanceAnchor(callContext, &anchor, manifest.End.Ledger.LastCheckpoint()) // otherwise a header walk anchors it
+			checkpoint := manifest.End.Ledger.LastCheckpoint()
+			hasAnswered := m.advanceAnchor(callContext, &anchor, checkpoint) // otherwise a header walk anchors it
+			if hasAnswered && anchor.Ledger < checkpoint {
+				// If the network's window starts in the source's last checkpoint, neither has all the headers that link them.
+				m.advanceAnchor(callContext, &anchor, manifest.End.Ledger)
+			}
 			// A walk anchors only checkpoints, so the clone would end below this ledger.
 			if ledger := m.options.ContentDigest.Ledger; ledger <= manifest.End.Ledger && !ledger.IsCheckpoint() {
 				for !m.advanceAnchor(callContext, &digestAnchor, ledger) && wait.Sleep(callContext, minPollInterval) {

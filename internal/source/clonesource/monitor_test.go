@@ -94,19 +94,25 @@ func TestMonitorReadsWrongDigestsAgain(t *testing.T) {
 
 func TestMonitorAnchorsTheLedgerOfTheContentDigest(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
-		requireFirstAnchors(t, nil, chain.Anchor{Ledger: 63}, chain.Anchor{Ledger: 80})
+		requireFirstAnchors(t, 80, nil, chain.Anchor{Ledger: 63}, chain.Anchor{Ledger: 80})
 	})
 }
 
 func TestMonitorRepeatsOnlyAFailedRequestForTheAnchorOfTheContentDigest(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
-		requireFirstAnchors(t, errors.New("HTTP status 503"), chain.Anchor{Ledger: 63}, chain.Anchor{Ledger: 80})
-		requireFirstAnchors(t, &tip.OutOfWindowError{}, chain.Anchor{Ledger: 63})
+		requireFirstAnchors(t, 80, errors.New("HTTP status 503"), chain.Anchor{Ledger: 63}, chain.Anchor{Ledger: 80})
+		requireFirstAnchors(t, 80, &tip.OutOfWindowError{}, chain.Anchor{Ledger: 63})
 	})
 }
 
-// requireFirstAnchors checks the first view with a source. firstError answers the first request for the ledger of the content digest.
-func requireFirstAnchors(t testing.TB, firstError error, expected ...chain.Anchor) {
+func TestMonitorAnchorsTheLastLedgerOfASourceWhoseLastCheckpointIsNotRetained(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		requireFirstAnchors(t, 63, &tip.OutOfWindowError{}, chain.Anchor{Ledger: 100}, chain.Anchor{Ledger: 80})
+	})
+}
+
+// requireFirstAnchors checks the first view with a source. firstError answers the first request for failedLedger.
+func requireFirstAnchors(t testing.TB, failedLedger chain.Sequence, firstError error, expected ...chain.Anchor) {
 	identity := protocol.Identity{Engine: engine.NameReplay, Passphrase: "test", SegmentSize: 256}
 	server := bubble.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(writer).Encode(&Manifest{Identity: identity, End: Point{Ledger: 100}})
@@ -116,7 +122,7 @@ func requireFirstAnchors(t testing.TB, firstError error, expected ...chain.Ancho
 	monitor, err := StartMonitor(t.Context(), &background, MonitorOptions{
 		URLs: []string{server.URL}, Identity: identity, ContentDigest: chain.Anchor{Ledger: 80}, Notify: func() {},
 		GetAnchor: func(_ context.Context, ledger chain.Sequence) (anchor chain.Anchor, err error) {
-			if ledger == 80 {
+			if ledger == failedLedger {
 				err, firstError = firstError, nil
 			}
 			return chain.Anchor{Ledger: ledger}, err

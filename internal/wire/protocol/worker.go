@@ -60,7 +60,8 @@ type Lease struct {
 	// Anchors is in ascending order. For LeaseReplay it holds Range.First-1
 	// (unless that is 0), each checkpoint ledger in Range, and Range.Last. For
 	// LeaseWalk it holds Range.Last if that hash is known, and is otherwise
-	// empty. Only the message that starts the lease has anchors.
+	// empty. For LeaseFollow it holds the known ones of its first two aligned ranges.
+	// Only the message that starts the lease has anchors.
 	Anchors []chain.Anchor
 	// MergeAnchors holds the anchored ledgers among bucketlist.ListProofCheckpoints(Range.First-1) and bucketlist.ListDeepCheckpoints.
 	MergeAnchors []chain.Anchor
@@ -104,6 +105,8 @@ type WorkerCommand struct {
 	Cancel []LeaseID
 	// Tip is the highest ledger that the coordinator has seen at any network endpoint, or 0.
 	Tip chain.Sequence
+	// StitchedLedger is the last ledger that the stores should serve.
+	StitchedLedger chain.Sequence
 	// NoWorkLeft is true while nothing remains to replay but the tip and
 	// retries, and enough other workers stay. The worker may then exit.
 	NoWorkLeft bool

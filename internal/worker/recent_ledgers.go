@@ -1,0 +1,90 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"ledgersync/internal/engine/meta"
+	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+)
+
+// maxNetworkReads caps the requests of one worker for the input of leases, since the network is no archive.
+const maxNetworkReads = 2
+
+// ledgerReader passes ledgers, which are within one checkpoint, to visit in ascending order. Each matches its own header.
+type ledgerReader func(ctx context.Context, ledgers chain.Range, visit func(*chain.Ledger) error) error
+
+// listRecentSources returns the source that reads ledgers with readRecentLedgers, if that can succeed.
+func listRecentSources[T any](l *lease, ledgers chain.Range, read func(context.Context, ledgerReader) (T, error)) []partSource[T] {
+	if _, storesMeta := l.node.engine.(*meta.Engine); !storesMeta {
+		return nil // The stores lack the ledgers' meta, and the engine needs the mirrors' other files anyway.
+	}
+	unstitched := max(ledgers.First, l.node.getStitchedLedger()+1)
+	if unstitched <= ledgers.Last && (l.node.network.Load() == nil || uint32(unstitched) < l.node.oldestNetworkLedger.Load()) {
+		return nil
+	}
+	return []partSource[T]{{role: roleOptional, read: func(ctx context.Context) (T, error) { return read(ctx, l.readRecentLedgers) }}}
+}
+
+// readRecentLedgers is the ledgerReader of the node's own stores, and of the network for the ledgers that follow those.
+func (l *lease) readRecentLedgers(ctx context.Context, ledgers chain.Range, visit func(*chain.Ledger) error) error {
+	next := ledgers.First
+	for next <= ledgers.Last {
+		page := l.readStitchedLedgers(ctx, chain.Range{First: next, Last: ledgers.Last})
+		if len(page) == 0 {
+			var err error
+			if page, err = l.node.readNetworkLedgers(ctx, chain.Range{First: next, Last: ledgers.Last}); err != nil {
+				return err
+			}
+		}
+		for index := range page {
+			if err := visit(&page[index]); err != nil {
+				return err
+			}
+		}
+		next += chain.Sequence(len(page))
+		activity.Note(ctx)
+	}
+	return nil
+}
+
+// readStitchedLedgers returns the leading ledgers that the stores serve.
+func (l *lease) readStitchedLedgers(ctx context.Context, ledgers chain.Range) (stitched []chain.Ledger) {
+	if ledgers.First > l.node.getStitchedLedger() {
+		return nil
+	}
+	stores, _, _ := l.worker.getStores()
+	records, _ := l.worker.storeClient.FetchStitchedMeta(ctx, stores, ledgers)
+	for index, record := range records {
+		ledger, err := ledgermeta.Canonicalize(record)
+		if err != nil || ledger.Sequence != ledgers.First+chain.Sequence(index) {
+			break
+		}
+		stitched = append(stitched, ledger)
+	}
+	return stitched
+}
+
+// readNetworkLedgers returns at least the first of ledgers.
+func (n *node) readNetworkLedgers(ctx context.Context, ledgers chain.Range) ([]chain.Ledger, error) {
+	if !mirror.IsProbe(ctx) {
+		if err := n.networkReads.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer n.networkReads.Release(1)
+	}
+	network := n.network.Load()
+	if network == nil || uint32(ledgers.First) < n.oldestNetworkLedger.Load() {
+		return nil, fmt.Errorf("no network retains ledger %d", ledgers.First)
+	}
+	page, err := network.GetLedgers(ctx, ledgers.First, min(ledgers.Count(), initialPageLedgers))
+	if outside, isOutside := errors.AsType[*tip.OutOfWindowError](err); isOutside && outside.Cause == nil && ledgers.First < outside.Window.First {
+		n.oldestNetworkLedger.Store(uint32(outside.Window.First))
+	}
+	return page[:min(len(page), ledgers.Count())], err
+}

@@ -1,0 +1,157 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/wire/protocol"
+)
+
+const (
+	// A source that has failed is asked again, with this backoff, for as long as another is awaited.
+	minSourceBackoff = 250 * time.Millisecond
+	maxSourceBackoff = 4 * time.Second
+	// hedgeInterval is how long a lease may make no progress before the next source is asked too.
+	hedgeInterval = 2 * time.Second
+	// maxSilentIntervals is the number of those after which an optional source is no longer awaited.
+	maxSilentIntervals = 3
+	// outrunDuration is how long the next source is asked beside the mirrors at once, after it has answered while they were silent.
+	outrunDuration = 10 * hedgeInterval
+)
+
+// errSourceNotNeeded ends the reads of the other sources once one has succeeded.
+var errSourceNotNeeded = errors.New("another source has answered")
+
+// sourceRole is what the failure of a source means.
+type sourceRole int
+
+const (
+	// roleMirrors retries by itself. An error other than a *mirror.NoGoodCopyError is not the sources' fault. Each read has one such source.
+	roleMirrors sourceRole = iota
+	// roleRequired should have the part. Its answer is reported, and a transient one is retried until the transient timeout.
+	roleRequired
+	// roleOptional may have the part. Its failure is neither reported nor waited out.
+	roleOptional
+)
+
+// partSource is one way to read a part of type T: the mirrors, a clone source, the stores or the network.
+type partSource[T any] struct {
+	name string // for roleRequired
+	role sourceRole
+	// isExclusive keeps the next source from being asked before this one has failed, since their copies may differ.
+	isExclusive bool
+	// read returns a verified copy. It runs beside the reads of other sources, and ends with ctx.
+	read func(ctx context.Context) (T, error)
+}
+
+type sourceAnswer[T any] struct {
+	index int
+	value T
+	err   error
+}
+
+// readSources returns the first good copy. It asks the sources in order, the next one when the last has failed or the lease
+// of ctx makes no progress. No read outlasts the call. The error is a *mirror.NoGoodCopyError if no source has a good copy.
+func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T, _ error) {
+	if len(sources) == 1 {
+		return sources[0].read(ctx)
+	}
+	l := getLease(ctx)
+	deadline := time.Now()
+	if !mirror.IsProbe(ctx) {
+		deadline = deadline.Add(l.node.source.pool.GetTransientTimeout())
+	}
+	mirrorIndex := findMirrors(sources)
+	skipsDelay := time.Since(time.Unix(0, l.node.outrunTime.Load())) < outrunDuration
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(errSourceNotNeeded)
+	ticker := time.NewTicker(hedgeInterval)
+	defer ticker.Stop()
+
+	answers := make(chan sourceAnswer[T])
+	var failures []error // of the sources that have been asked; nil before the first answer
+	activity, silentCount := l.activity.Load(), 0
+	for needsNext := true; ; {
+		for index := len(failures); needsNext && index < len(sources); index++ {
+			failures = append(failures, nil)
+			reads.Go(func() { repeatRead(ctx, index, sources[index], answers) })
+			needsNext = index == mirrorIndex && skipsDelay
+		}
+		last := len(failures) - 1
+		select {
+		case answer := <-answers:
+			if answer.err == nil && answer.index > mirrorIndex && failures[mirrorIndex] == nil && !skipsDelay {
+				l.node.outrunTime.Store(time.Now().UnixNano())
+			}
+			if answer.err == nil || answer.index == mirrorIndex && getFileFailure(answer.err) == nil {
+				return answer.value, answer.err
+			}
+			failures[answer.index] = answer.err
+			needsNext = answer.index == last
+		case <-ticker.C:
+			silentCount++
+			if current := l.activity.Load(); current != activity {
+				activity, silentCount = current, 0
+			}
+			needsNext = silentCount > 0 && !sources[last].isExclusive
+		case <-ctx.Done():
+			return value, context.Cause(ctx)
+		}
+		if needsNext && last+1 < len(sources) {
+			silentCount = 0
+		} else if err := combineFailures(sources, failures, time.Now().Before(deadline), silentCount < maxSilentIntervals); err != nil {
+			return value, err
+		}
+	}
+}
+
+func findMirrors[T any](sources []partSource[T]) int {
+	return slices.IndexFunc(sources, func(source partSource[T]) bool { return source.role == roleMirrors })
+}
+
+// repeatRead sends the answers of source until one is a good copy, or ctx ends.
+func repeatRead[T any](ctx context.Context, index int, source partSource[T], answers chan<- sourceAnswer[T]) {
+	for failureCount := 1; ; failureCount++ {
+		value, err := source.read(ctx)
+		select {
+		case answers <- sourceAnswer[T]{index, value, err}:
+		case <-ctx.Done():
+			return
+		}
+		if err == nil || !wait.Sleep(ctx, wait.ComputeBackoff(minSourceBackoff, maxSourceBackoff, failureCount)) {
+			return
+		}
+	}
+}
+
+// combineFailures returns the error that has the answers of all sources, or nil while one is awaited.
+func combineFailures[T any](sources []partSource[T], failures []error, awaitsTransient, awaitsOptional bool) error {
+	if len(failures) < len(sources) {
+		return nil
+	}
+	mirrorFailure, hasFailed := errors.AsType[*mirror.NoGoodCopyError](failures[findMirrors(sources)])
+	if !hasFailed {
+		return nil
+	}
+	combined := *mirrorFailure
+	for index, source := range sources {
+		switch err := failures[index]; {
+		case source.role == roleOptional && err == nil && awaitsOptional:
+			return nil
+		case source.role != roleRequired:
+		case err == nil, awaitsTransient && clonesource.ClassifyAnswer(err) == protocol.AnswerTransient:
+			return nil
+		default:
+			clonesource.AddAnswer(&combined.Failure, source.name, err)
+		}
+	}
+	return &combined
+}
