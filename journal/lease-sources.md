@@ -42,6 +42,8 @@ A catch-up from the endpoint downloads each ledger's meta up to three times: for
 
 - The leader starts the clone monitor only when it seems needed, and a lease gets the clone sources that were known at its start. That is why the scheduler still has `CloneInput`, `isOutdated` and
   `IsProvisional`, and the leader `awaitsCloneSources`. Send the sources and their digests in the worker's settings, and let the worker read the manifests; then all four can go.
+- Below `--content-digest` a follower takes its meta from a clone source that has it. If every such source is down, it still accepts the endpoint's, unproven, and may halt as `other_digest`.
+  Refusing that meta needs the sources' running digests, or else stops every clone whose source is gone. That choice is open.
 - A follower still has its own catch-up and `waitForPublication`, and chunks do not replay its range, hence `followerNext` and `isNetworkBehind`.
 - A clone is still a separate kind of lease with its own planner, and not a fast path inside a replay lease.
 - Buckets, results and pending merges do not go through `readSources`. A chunk whose meta sources are down asks the stores only after their timeout.

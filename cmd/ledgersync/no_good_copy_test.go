@@ -128,6 +128,21 @@ func TestSyncExitsWithCode3WithoutAGoodCopy(t *testing.T) {
 	}
 }
 
+// listShortWindowTrustArguments is listTrustArguments with a network that retains one checkpoint.
+// The others must then come from a mirror.
+func listShortWindowTrustArguments(t *testing.T, source *generatortest.Chain, trust string) []string {
+	if trust != scenario.TrustNetwork {
+		return listTrustArguments(t, source, trust)
+	}
+	options := network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: network.MinRetentionLedgers}
+	live, err := network.Open(t.Context(), options)
+	requireNoError(t, err)
+	t.Cleanup(live.Close)
+	server := httptest.NewServer(live)
+	t.Cleanup(server.Close)
+	return []string{"--network", server.URL}
+}
+
 func TestUnpublishedCheckpointsAreNeitherAHaltNorHeldAgainstAMirror(t *testing.T) {
 	t.Parallel()
 	source, published := generatortest.Generate(t, 1023, 2), t.TempDir()
@@ -158,8 +173,8 @@ func TestUnpublishedCheckpointsAreNeitherAHaltNorHeldAgainstAMirror(t *testing.T
 			}
 		}))
 		t.Cleanup(server.Close)
-		nodes = append(nodes, startCommand(t, append([]string{"sync", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--workers", "2", "--mirror", server.URL},
-			listTrustArguments(t, source, trust)...)...))
+		arguments := []string{"sync", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--workers", "2", "--mirror", server.URL}
+		nodes = append(nodes, startCommand(t, append(arguments, listShortWindowTrustArguments(t, source, trust)...)...))
 	}
 	testutil.WaitUntilWithin(t, testTimeout, "each node has asked for an unpublished file repeatedly", func() bool { return len(retried) == len(trustModes) })
 	for index, node := range nodes {

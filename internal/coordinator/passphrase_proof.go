@@ -118,9 +118,17 @@ func (p *passphraseProver) descendChain(ctx context.Context, anchor *chain.Ancho
 		if index := slices.IndexFunc(ledgers, hasTransactions); err != nil || index >= 0 && fileCount >= nextAttempt {
 			nextAttempt = 2*fileCount + 1
 			previous := *anchor
-			proof := p.readClonedProof(ctx, anchor, err)
+			var proof *passphraseProof
+			if err == nil { // The mirrors are an alternative, so a clone source that hangs is not waited for.
+				cloneContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
+				proof = p.readClonedProof(cloneContext, anchor, nil)
+				cancel()
+			}
 			if proof == nil && err == nil {
 				proof = p.fetchTransactionProof(ctx, ledgers[:index+1])
+			}
+			if proof == nil {
+				proof = p.readClonedProof(ctx, anchor, err)
 			}
 			if proof == nil {
 				proof = p.readFoundProof(ctx, anchor)

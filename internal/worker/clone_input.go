@@ -71,6 +71,11 @@ func (l *lease) listInputSources() (sources []inputSource) {
 // readInputSource has a store read the source, if this worker has never been able to. A source that another has outrun counts as failed.
 func readInputSource[T any](ctx context.Context, source *inputSource, ledgers chain.Range, read cloneRead[T]) (value T, err error) {
 	state, store := source.state, ""
+	defer context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), errSourceNotNeeded) {
+			state.inputFailureTime.Store(time.Now().UnixNano())
+		}
+	})()
 	if source.URL == clonesource.FoundLocation {
 		store, err = source.Store, errNoConnectedStore
 	} else {
@@ -83,10 +88,9 @@ func readInputSource[T any](ctx context.Context, source *inputSource, ledgers ch
 	if len(relays) > 0 && !state.hasAnswered.Load() {
 		value, err = read(ctx, relays[0], source)
 	}
-	isAbandoned := ctx.Err() != nil && !errors.Is(context.Cause(ctx), errSourceNotNeeded)
 	if err == nil {
 		state.inputFailureTime.Store(state.rejectionTime.Load())
-	} else if !isAbandoned && clonesource.ClassifyAnswer(err) == protocol.AnswerTransient {
+	} else if ctx.Err() == nil && clonesource.ClassifyAnswer(err) == protocol.AnswerTransient {
 		state.inputFailureTime.Store(time.Now().UnixNano())
 	}
 	return value, err
@@ -154,7 +158,8 @@ type ledgerContent struct {
 	origin *inputSource
 }
 
-// completeLedgers returns headers, anchored ledgers of one checkpoint, with the transactions that read gives, and with its meta if keepsMeta.
+// completeLedgers returns headers, anchored ledgers of one checkpoint, with the transactions that read gives,
+// and with its meta if keepsMeta.
 func completeLedgers(ctx context.Context, headers []chain.Ledger, read ledgerReader, keepsMeta bool) (ledgerContent, error) {
 	completed, first := slices.Clone(headers), headers[0].Sequence
 	err := read(ctx, chain.Range{First: first, Last: headers[len(headers)-1].Sequence}, func(ledger *chain.Ledger) error {
@@ -171,8 +176,11 @@ func completeLedgers(ctx context.Context, headers []chain.Ledger, read ledgerRea
 	return ledgerContent{ledgers: completed}, err
 }
 
-// readClonedContent is the cloneRead of the content of headers. The engine proves its meta like any other, if it cannot execute the transactions.
-func (l *lease) readClonedContent(ctx context.Context, headers []chain.Ledger, origin clonesource.Origin, source *inputSource) (ledgerContent, error) {
+// readClonedContent is the cloneRead of the content of headers.
+// The engine proves its meta like any other, if it cannot execute the transactions.
+func (l *lease) readClonedContent(
+	ctx context.Context, headers []chain.Ledger, origin clonesource.Origin, source *inputSource,
+) (ledgerContent, error) {
 	content, err := completeLedgers(ctx, headers, newOriginReader(origin), true)
 	first, ledgers := headers[0].Sequence, content.ledgers
 	switch {

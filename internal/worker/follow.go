@@ -70,6 +70,16 @@ func (f *follower) followLedgers() error {
 }
 
 func (f *follower) closePage(ledgers []chain.Ledger) (err error) {
+	if cloned := f.findClonedEnd(&ledgers[len(ledgers)-1]); cloned >= ledgers[0].Sequence {
+		index := int(cloned - ledgers[0].Sequence)
+		if index >= len(ledgers) {
+			return nil
+		}
+		if err := f.catchUp(getAnchor(&ledgers[index])); err != nil || index == len(ledgers)-1 {
+			return err
+		}
+		ledgers = ledgers[index+1:]
+	}
 	switch first := &ledgers[0]; {
 	case first.Sequence == f.Range.First-1:
 		start := *first
@@ -86,6 +96,19 @@ func (f *follower) closePage(ledgers []chain.Ledger) (err error) {
 		ledgers = ledgers[count:]
 	}
 	return err
+}
+
+// findClonedEnd returns the ledger up to which the follower takes the meta of a clone source instead of the network's, or 0.
+// The content digest is that of the source's meta, which may differ in values that no hash covers. ledger is the last of a page.
+func (f *follower) findClonedEnd(ledger *chain.Ledger) chain.Sequence {
+	last := f.CloneDigests.Last
+	if last <= max(f.node.getStitchedLedger(), chain.Sequence(f.replayed.Load())) || last > f.poller.getLatest() {
+		return 0
+	}
+	if !f.mayUseMeta(ledger) || !f.isStored(chain.Anchor{Ledger: last}) {
+		return 0
+	}
+	return last
 }
 
 func (f *follower) start(r *replayer, err error) error {
@@ -116,7 +139,8 @@ func (f *follower) closeLedgers(ledgers []chain.Ledger, tip chain.Sequence) (err
 	return err
 }
 
-// catchUp closes the ledgers up to top, which the network no longer retains, anchored by a header walk. It loads the start snapshot if need be.
+// catchUp closes the ledgers up to top, which the network no longer retains, anchored by a header walk.
+// It loads the start snapshot if need be.
 func (f *follower) catchUp(top chain.Anchor) error {
 	if err := f.waitForPublication(top); err != nil {
 		return err
@@ -124,7 +148,8 @@ func (f *follower) catchUp(top chain.Anchor) error {
 	return f.replayThrough(top)
 }
 
-// replayBelow closes the ledgers up to the lease's highest anchor below the header file that walkError reports. It returns the lowest failure.
+// replayBelow closes the ledgers up to the lease's highest anchor below the header file that walkError reports.
+// It returns the lowest failure.
 func (f *follower) replayBelow(walkError error) error {
 	file := getFileFailure(walkError)
 	for _, anchor := range slices.Backward(f.Anchors) {

@@ -83,7 +83,8 @@ func (n *node) readNetworkLedgers(ctx context.Context, ledgers chain.Range) ([]c
 		return nil, fmt.Errorf("no network retains ledger %d", ledgers.First)
 	}
 	page, err := network.GetLedgers(ctx, ledgers.First, min(ledgers.Count(), initialPageLedgers))
-	if outside, isOutside := errors.AsType[*tip.OutOfWindowError](err); isOutside && outside.Cause == nil && ledgers.First < outside.Window.First {
+	outside, isOutside := errors.AsType[*tip.OutOfWindowError](err)
+	if isOutside && outside.Cause == nil && ledgers.First < outside.Window.First {
 		n.oldestNetworkLedger.Store(uint32(outside.Window.First))
 	}
 	return page[:min(len(page), ledgers.Count())], err

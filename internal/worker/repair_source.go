@@ -65,6 +65,7 @@ func (s repairSource) GetCheckpointBucket(ctx context.Context, checkpoint chain.
 func (s repairSource) ListLaterMeta(ctx context.Context, ledgers []chain.Ledger) ([]engine.MetaCopy, error) {
 	l, needed := getLease(ctx), chain.Range{First: ledgers[0].Sequence, Last: ledgers[len(ledgers)-1].Sequence}
 	copies := l.node.meta.ListCopies(ctx, ledgers)
+	ledgers = slices.Clone(ledgers) // A read may outlast this call.
 	readCopy := func(ctx context.Context, origin clonesource.Origin, source *inputSource) (engine.MetaCopy, error) {
 		filled := slices.Clone(ledgers)
 		err := newOriginReader(origin)(ctx, needed, func(ledger *chain.Ledger) error {
@@ -90,13 +91,14 @@ func (s repairSource) ListLaterMeta(ctx context.Context, ledgers []chain.Ledger)
 
 // readClonedMeta implements meta.Options.ReadClonedMeta.
 func readClonedMeta(ctx context.Context, needed chain.Range) ([]chain.Ledger, error) {
-	return readOnlyCloneSources(ctx, needed, func(ctx context.Context, origin clonesource.Origin, _ *inputSource) (ledgers []chain.Ledger, err error) {
+	read := func(ctx context.Context, origin clonesource.Origin, _ *inputSource) (ledgers []chain.Ledger, err error) {
 		err = newOriginReader(origin)(ctx, needed, func(ledger *chain.Ledger) error {
 			ledgers = append(ledgers, *ledger)
 			return nil
 		})
 		return ledgers, err
-	})
+	}
+	return readOnlyCloneSources(ctx, needed, read)
 }
 
 // readOnlyCloneSources reads meta of ledgers that no mirror can supply.

@@ -100,9 +100,9 @@ func (s *source) GetState(ctx context.Context, checkpoint *chain.Ledger) (data [
 }
 
 func (s *source) getStateSources(checkpoint *chain.Ledger) (mirrors, stores partSource[[]byte]) {
-	mirrors = partSource[[]byte]{role: roleMirrors, read: func(ctx context.Context) ([]byte, error) { return s.pool.GetState(ctx, checkpoint) }}
-	stores = partSource[[]byte]{role: roleOptional, read: func(ctx context.Context) ([]byte, error) { return s.fetchStoredState(ctx, checkpoint) }}
-	return mirrors, stores
+	readMirrors := func(ctx context.Context) ([]byte, error) { return s.pool.GetState(ctx, checkpoint) }
+	readStores := func(ctx context.Context) ([]byte, error) { return s.fetchStoredState(ctx, checkpoint) }
+	return partSource[[]byte]{role: roleMirrors, read: readMirrors}, partSource[[]byte]{role: roleOptional, read: readStores}
 }
 
 // fetchStoredState returns the verified state file of checkpoint from a segment, without unproven pending merges.

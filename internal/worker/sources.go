@@ -46,7 +46,8 @@ type partSource[T any] struct {
 	role sourceRole
 	// isExclusive keeps the next source from being asked before this one has failed, since their copies may differ.
 	isExclusive bool
-	// read returns a verified copy. It runs beside the reads of other sources, and ends with ctx.
+	// read returns a verified copy. It runs beside the reads of other sources. Only that of roleMirrors has ended when
+	// readSources returns, since a hung disk or the setup of an S3 client ignores ctx, so the others must share no mutable data.
 	read func(ctx context.Context) (T, error)
 }
 
@@ -57,7 +58,7 @@ type sourceAnswer[T any] struct {
 }
 
 // readSources returns the first good copy. It asks the sources in order, the next one when the last has failed or the lease
-// of ctx makes no progress. No read outlasts the call. The error is a *mirror.NoGoodCopyError if no source has a good copy.
+// of ctx makes no progress. The error is a *mirror.NoGoodCopyError if no source has a good copy.
 func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T, _ error) {
 	if len(sources) == 1 {
 		return sources[0].read(ctx)
@@ -69,8 +70,8 @@ func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T,
 	}
 	mirrorIndex := findMirrors(sources)
 	skipsDelay := time.Since(time.Unix(0, l.node.outrunTime.Load())) < outrunDuration
-	var reads sync.WaitGroup
-	defer reads.Wait()
+	var mirrorRead sync.WaitGroup
+	defer mirrorRead.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(errSourceNotNeeded)
 	ticker := time.NewTicker(hedgeInterval)
@@ -82,7 +83,11 @@ func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T,
 	for needsNext := true; ; {
 		for index := len(failures); needsNext && index < len(sources); index++ {
 			failures = append(failures, nil)
-			reads.Go(func() { repeatRead(ctx, index, sources[index], answers) })
+			if index == mirrorIndex {
+				mirrorRead.Go(func() { repeatRead(ctx, index, sources[index], answers) })
+			} else {
+				go repeatRead(ctx, index, sources[index], answers)
+			}
 			needsNext = index == mirrorIndex && skipsDelay
 		}
 		last := len(failures) - 1

@@ -80,6 +80,10 @@ func TestSourcesAreAskedInOrderUntilOneHasACopy(t *testing.T) {
 		}
 		return "mirror", nil
 	}}
+	hungDisk := partSource[string]{role: roleRequired, read: func(context.Context) (string, error) {
+		time.Sleep(time.Minute)
+		return "", errTestTransient
+	}}
 	type sources = []partSource[string]
 	for name, test := range map[string]struct {
 		sources  sources
@@ -92,6 +96,7 @@ func TestSourcesAreAskedInOrderUntilOneHasACopy(t *testing.T) {
 		"missing file":      {sources{missing, network}, false, "network", 0},
 		"hung mirror":       {sources{hung, network}, false, "network", hedgeInterval},
 		"hung clone":        {sources{clone, good}, false, "mirror", hedgeInterval + time.Second},
+		"hung disk":         {sources{hungDisk, good}, false, "mirror", hedgeInterval + time.Second},
 		"exclusive clone":   {sources{exclusive, good}, false, "clone", 10 * time.Second},
 		"local error":       {sources{newTestSource("", roleMirrors, 0, errCancelled), network}, false, errCancelled.Error(), 0},
 		"failing network":   {sources{missing, newTestSource("", roleOptional, 0, errTestTransient)}, false, "failed: mirror", 0},
@@ -109,6 +114,7 @@ func TestSourcesAreAskedInOrderUntilOneHasACopy(t *testing.T) {
 				actual, duration := timeSources(ctx, test.sources...)
 				requireEqual(t, "result", test.expected, actual)
 				requireEqual(t, "duration", test.duration, duration)
+				time.Sleep(time.Minute) // until the read of hungDisk has ended
 			})
 		})
 	}

@@ -24,4 +24,4 @@ A second tester then halted it with one 503 in reply to the request for that has
 
 ## Cost
 
-Followers start after the last segment is cloned. A source that fails for longer than its timeout still leaves the segment to them, and the halt can then occur (by reading). So does an endpoint that fails that request for longer: `clones/missing_anchor_halts_clone.py` is an expected failure. A node that has halted in this way keeps its segments.
+Followers start after the last segment is cloned. A source that fails for longer than its timeout still leaves the segment to them, and the halt can then occur (by reading). An endpoint that fails that request for longer did too, until a follower took the ledgers up to the digest from the source: `clones/missing_anchor_halts_clone.py`. A node that has halted in this way keeps its segments.

@@ -1,4 +1,4 @@
-# Open: an S3 backup that starts to hang stalls a restore for a minute
+# An S3 backup that starts to hang stalls a restore for a minute
 
 ## Found by
 
@@ -17,9 +17,12 @@ The second case is the cost of [keeping the source for the first follower](opera
 
 None was tried. A stall timeout of 10 s on that read should end both.
 
+That timeout was added later, but was not enough: the search for the passphrase, the relay through a store and the planner each waited in turn, 42 to over 50 s in all. Asking the mirrors first made an intact clone download two history files, so the search now gives the backup a short timeout before it asks them,
+the planner counts from the last byte, and a lease [asks the next source](../lease-sources.md) after 2 s without progress.
+
 ## Test
 
-`clones/hanging_backup_stalls_replay.py` and `clones/hanging_source_stalls_first_follower.py` are expected failures.
+`clones/hanging_backup_stalls_replay.py` and `clones/hanging_source_stalls_first_follower.py`.
 
 ## Cost
 

@@ -41,7 +41,13 @@ func checkCloneSources(ctx context.Context, urls []string, identity protocol.Ide
 	}
 	var failures []error
 	for range urls {
-		if result := <-answers; result.size > 0 {
+		var result answer
+		select {
+		case result = <-answers:
+		case <-ctx.Done(): // The setup of an S3 client outlasts ctx.
+			return 0, nil
+		}
+		if result.size > 0 {
 			return result.size, nil
 		} else if result.err != nil {
 			failures = append(failures, result.err)

@@ -162,6 +162,8 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 		return
 	}
 	state.worker, state.failureTime = "", time.Time{}
+	// A source that hangs has used up its timeout by the time the request fails.
+	silentSince := p.workers[name].fetchTime
 	switch {
 	case result.IsStored:
 		*state, p.failingSince = attempt{retryTime: now.Add(reportGrace)}, time.Time{}
@@ -180,10 +182,10 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 	case !result.IsTransient:
 		state.replayTime, state.failureCount = now, state.failureCount+3
 	case p.failingSince.IsZero() && state.holder == "":
-		p.failingSince = now
+		p.failingSince = silentSince
 	}
 	if state.replayTime.IsZero() {
-		state.replayTime = now.Add(p.sourceTimeout)
+		state.replayTime = silentSince.Add(p.sourceTimeout)
 	}
 	state.failedWorker, state.failureTime, state.retryTime = name, now, now.Add(getRetryDelay(state.failureCount, maxRetryDelay))
 	state.failureCount++

@@ -94,6 +94,18 @@ func TestReplayWaitsForAnOutageOnlyUntilTheTimeout(t *testing.T) {
 	}
 }
 
+func TestTimeWithoutBytesBeforeAFailureCountsTowardTheTimeout(t *testing.T) {
+	for fetchedBytes, isActive := range map[uint64]bool{0: false, 1: true} {
+		p := newTestPlanner(t, chain.Anchor{}, 127)
+		p.SetSources([]protocol.CloneSource{{URL: "source", End: 127}}, nil)
+		p.requirePlan(true, "1..127")
+		p.now = p.now.Add(SourceTimeout + time.Second)
+		results := []protocol.CloneResult{{Range: p.last[0].Request.Range, IsTransient: true}}
+		p.ApplyReport(p.now, p.last[0].Worker, &protocol.CloneReport{Cores: 2, Results: results, FetchedBytes: fetchedBytes})
+		p.requirePlan(isActive)
+	}
+}
+
 func TestFoundSegmentsAreTriedOnEachHolderAndThenFromTheSource(t *testing.T) {
 	p := newTestPlanner(t, chain.Anchor{}, 127)
 	p.SetSources([]protocol.CloneSource{{URL: "source", Name: "source", End: 127}}, nil)

@@ -27,6 +27,8 @@ type worker struct {
 	storedCount  int // requests that have succeeded
 	activity     uint64
 	activityTime time.Time // of the latest report that showed progress or no request
+	fetchedBytes uint64
+	fetchTime    time.Time // of the latest report that showed received bytes or no request
 	failureCount int       // consecutive reports with only transient failures
 	retryTime    time.Time
 }
@@ -42,11 +44,14 @@ func (w *worker) getRequestLimit() int {
 func (p *Planner) ApplyReport(now time.Time, name string, report *protocol.CloneReport) {
 	w := p.workers[name]
 	if w == nil {
-		w = &worker{activityTime: now}
+		w = &worker{activityTime: now, fetchTime: now}
 		p.workers[name] = w
 	}
 	if report.Activity != w.activity || len(report.Running) == 0 {
 		w.activityTime = now
+	}
+	if report.FetchedBytes != w.fetchedBytes || len(report.Running)+len(report.Results) == 0 {
+		w.fetchedBytes, w.fetchTime = report.FetchedBytes, now
 	}
 	w.coreCount, w.activity = report.Cores, report.Activity
 	for i := range report.Results {

@@ -256,7 +256,8 @@ func (s *Scheduler) startChunk(now time.Time, w *worker, chunk run) *lease {
 	return l
 }
 
-// startChunkAt leases to w, which may be busy, the waiting run with the aligned range of the given index. It returns nil if that cannot start.
+// startChunkAt leases to w, which may be busy, the waiting run with the aligned range of the given index.
+// It returns nil if that cannot start.
 func (s *Scheduler) startChunkAt(now time.Time, w *worker, index int) *lease {
 	if s.isCloning || !w.isAvailable(now) || s.countFreeSlots(now, w) < 0 {
 		return nil

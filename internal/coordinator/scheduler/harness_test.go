@@ -190,7 +190,10 @@ func (h *harness) step() {
 			w.leases[index].Kind, w.leases[index].Range.Last = message.Kind, message.Range.Last
 		default:
 			before := message.Range.First - 1
-			l := &fakeLease{probe: message.Probe, retryCheckpoint: message.RetryCheckpoint, mayBeShallow: message.MayBeShallow, anchors: message.Anchors, readyTime: h.now.Add(h.loadTime)}
+			l := &fakeLease{
+				probe: message.Probe, retryCheckpoint: message.RetryCheckpoint, mayBeShallow: message.MayBeShallow,
+				anchors: message.Anchors, readyTime: h.now.Add(h.loadTime),
+			}
 			l.LeaseProgress = protocol.LeaseProgress{ID: message.ID, Kind: message.Kind, Range: message.Range, Replayed: before, Uploaded: before}
 			l.Loading = before == 0 || before != w.retainedLedger
 			if message.Kind == protocol.LeaseProbe {
@@ -204,7 +207,8 @@ func (h *harness) step() {
 }
 
 var partKinds = map[archive.Category]protocol.PartKind{
-	archive.CategoryLedger: protocol.PartHeaders, archive.CategoryTransactions: protocol.PartContent, archive.CategoryHistory: protocol.PartState,
+	archive.CategoryLedger: protocol.PartHeaders, archive.CategoryTransactions: protocol.PartContent,
+	archive.CategoryHistory: protocol.PartState,
 }
 
 func newFailure(category archive.Category, ledger chain.Sequence, answer protocol.AnswerKind) *protocol.LeaseResult {

@@ -87,9 +87,10 @@ func (s *Scheduler) newLeaseID() protocol.LeaseID {
 func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease) *lease {
 	s.counters.Leases++
 	message.ID = s.newLeaseID()
-	if message.Kind == protocol.LeaseReplay {
+	switch message.Kind {
+	case protocol.LeaseReplay:
 		message.Anchors = s.config.Anchors.List(message.Range)
-	} else if message.Kind == protocol.LeaseFollow {
+	case protocol.LeaseFollow:
 		first := message.Range.First
 		message.Anchors = s.config.Anchors.List(chain.Range{First: first, Last: s.size.Range(s.size.Index(first) + 1).Last})
 	}

@@ -87,7 +87,10 @@ func (s *Scheduler) markBadStart(now time.Time, index int) {
 // would replay through it waits for its own snapshot, since each attempt takes a whole timeout.
 func (s *Scheduler) expireBadStarts(now time.Time) {
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
-		for index := s.size.Index(l.Range.First) + 1; l.Loading && l.isStalled(now) && index <= s.size.Index(l.Range.Last) && s.starts[index] != nil; index++ {
+		if !l.Loading || !l.isStalled(now) {
+			continue
+		}
+		for index := s.size.Index(l.Range.First) + 1; index <= s.size.Index(l.Range.Last) && s.starts[index] != nil; index++ {
 			s.starts[index].until = now.Add(badStartTimeout)
 		}
 	}

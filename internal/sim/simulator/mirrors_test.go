@@ -48,6 +48,9 @@ type mirrorCase struct {
 	// rejecting and failing are the indexes of the mirrors for which status must name a
 	// rejected file, or the file of a transient error. No other mirror may have a rejected file.
 	rejecting, failing []int
+	// maxNetworkSeconds, unless it is 0, replaces rejecting under scenario.TrustNetwork. The network retains
+	// the ledgers of the bad files, so the node syncs in that time, before a repeated request can blame a mirror.
+	maxNetworkSeconds float64
 }
 
 func listMirrorCases() map[string]mirrorCase {
@@ -85,6 +88,7 @@ func listMirrorCases() map[string]mirrorCase {
 		"all_down_for_60s": {mirrors: []scenario.Mirror{down, down}, failing: []int{0, 1}},
 		"cached_404_of_the_newest_checkpoint": {
 			mirrors: []scenario.Mirror{cached, cached}, rejecting: []int{0, 1}, expectedFaults: []scenario.FaultKind{mirrorserver.CounterCached404},
+			maxNetworkSeconds: 20,
 		},
 		"reset_large_bucket": {
 			mirrors:        []scenario.Mirror{{Faults: faultFractions{scenario.FaultResetLargeBucket: 1}}},
@@ -173,6 +177,9 @@ func TestMirrorChild(t *testing.T) {
 	if run.Name != "" {
 		test = listMirrorCases()[run.Name]
 	}
+	if run.Trust != scenario.TrustNetwork {
+		test.maxNetworkSeconds = 0
+	}
 	var status *protocol.Status
 	options := runner.Options{
 		Scenario: test.buildScenario(run.Trust), WorkDirectory: run.WorkDirectory, ChainDirectory: run.ChainDirectory,
@@ -225,7 +232,12 @@ func (c mirrorCase) checkRun(report *runner.Report, status *protocol.Status, has
 	if len(report.Violations) > 0 {
 		return fmt.Errorf("expected no violation, actual %+v", report.Violations)
 	}
-	failures := c.checkBlame(status)
+	var failures []error
+	if c.maxNetworkSeconds == 0 {
+		failures = c.checkBlame(status)
+	} else if seconds := *report.SecondsToSynced; seconds > c.maxNetworkSeconds {
+		failures = append(failures, fmt.Errorf("seconds to synced: expected at most %.0f, actual %.1f", c.maxNetworkSeconds, seconds))
+	}
 	for _, kind := range c.expectedFaults {
 		if !slices.ContainsFunc(report.FaultsFired, func(fault runner.FiredFault) bool { return fault.Action == string(kind) }) {
 			failures = append(failures, fmt.Errorf("expected the fault %s, actual %+v", kind, report.FaultsFired))

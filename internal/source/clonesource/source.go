@@ -86,6 +86,7 @@ func Open(location string) (Source, error) {
 		}
 		if bucket, isBucket := store.(*objectstore.S3); isBucket {
 			bucket.RetryTimeout = time.Second // A clone retries by itself, and may have another source.
+			bucket.StallTimeout = stallTimeout
 			bucket.RetryGate = new(httpclient.RetryGate)
 		}
 		return NewBackup(store), nil

@@ -43,6 +43,8 @@ var bucketName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 type S3 struct {
 	// RetryTimeout is how long after its first transient failure a request is repeated. Set it before the first request.
 	RetryTimeout time.Duration
+	// StallTimeout, if not 0, replaces stallTimeout. Set it before the first request.
+	StallTimeout time.Duration
 	// RetryGate, if not nil, applies Retry-After to all requests. Set it before the first request.
 	RetryGate *httpclient.RetryGate
 

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func (r *objectReader) openBody() error {
 	if r.offset > 0 {
 		input.Range = aws.String(fmt.Sprintf("bytes=%d-", r.offset))
 	}
-	ctx, stall := httpclient.StartStallTimer(r.ctx, stallTimeout+r.store.RetryTimeout)
+	ctx, stall := httpclient.StartStallTimer(r.ctx, cmp.Or(r.store.StallTimeout, stallTimeout)+r.store.RetryTimeout)
 	output, err := clients.api.GetObject(ctx, input)
 	if err != nil {
 		stall.Stop()
