@@ -49,7 +49,19 @@ New clones are proven again by their stores too, since no stored byte tells them
 
 The first test of the refusal passed before the fix. It named a false output that no row of the segment had, so the segment's own check found it. Swapping two outputs needs the later ledger.
 
+## Replay after a clone
+
+Replay distrusted the stored state file at its start only if the provenance marked it. After an unmarked clone, a false merge into level 5 was copied into the replayed state files and served,
+and a false one that the next ledger commits halted the node as `diverged`. `TestReplayAfterAnUnmarkedCloneCopiesNoFalseMerge` showed both.
+
+| Which cloned starts to distrust | Consequence |
+|---|---|
+| All | The replay at the end of a restore needs the headers of earlier checkpoints, whose segments may not have arrived |
+| Those without a new mark in the provenance | It changes the bytes of backups, which earlier releases must still restore, and a field of status |
+| Those that the present leader has not had cloned | Chosen. No stored byte changes. After a change of leader, a start is proven from the stores once more |
+
 ## What is left
 
-Replay distrusts the stored state file at its start only if the provenance marks it. From reading the code, a replay that continues from a segment of commit 3b8b471 copies a false deep merge
-into its own state files until the ledger that commits it. Distrusting every cloned start would close that, and would make the replay after each clone wait for earlier segments.
+- State files that an earlier release had already replayed from such a clone keep the false merge, for at most the 524,288 ledgers until its commit. They are not cloned, so no store proves them. `scan` of the node's `/archive` finds them.
+- `scan` cannot prove levels 2 and 3 exactly. The next ledger commits both, and by the next checkpoint their superseded entries are merged away, so only that ledger's header covers them, and that needs execution.
+  `TestFalseOutputThatPassesIsCountedAsInexact` removes each entry of each output in turn: the result is refuted or counted, never exact. The report's last line says "Not proven".

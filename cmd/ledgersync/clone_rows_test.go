@@ -155,6 +155,13 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 
 // prepareUnprovenNode returns a stopped node at ledger 767 and its arguments. An earlier release has cloned its last segment, and forge edits the last two state files.
 func prepareUnprovenNode(t *testing.T, source *generatortest.Chain, forge func(*archive.Levels)) (directory string, arguments []string) {
+	return prepareClonedNode(t, source, chain.ProofTrustedFromSource, forge)
+}
+
+// prepareClonedNode is prepareUnprovenNode with mergeProof as the segment's PendingMergesProvenBy.
+func prepareClonedNode(
+	t *testing.T, source *generatortest.Chain, mergeProof chain.Proof, forge func(*archive.Levels),
+) (directory string, arguments []string) {
 	ledgers := chain.Range{First: 512, Last: 767}
 	directory, replayed := t.TempDir(), segmenttest.ReplayChain(t, source, ledgers.Last)
 	arguments = []string{"--mirror", source.ArchiveDirectory, "--trusted-hash", formatLedgerHash(ledgers.Last, replayed.GetLedger(ledgers.Last).Hash)}
@@ -164,7 +171,7 @@ func prepareUnprovenNode(t *testing.T, source *generatortest.Chain, forge func(*
 	}
 	path := listStoreSegments(t, filepath.Join(directory, "store-0"))[2]
 	requireNoError(t, os.WriteFile(path, replayed.WriteSegment(t, ledgers), 0o600))
-	replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest, PendingMergesProvenBy: chain.ProofTrustedFromSource})
+	replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest, PendingMergesProvenBy: mergeProof})
 	removeEveryReceipt(t, directory)
 	// The name of a segment file ends with its size.
 	requireNoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))

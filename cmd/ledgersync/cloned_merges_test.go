@@ -92,3 +92,27 @@ func TestFalseClonedStateFileIsRepairedWithoutARequest(t *testing.T) {
 	})
 	requireTrueStateFile(t, c.source.ArchiveDirectory, node.url, unmarkedCheckpoint)
 }
+
+// The merge into level 5 that is pending at ledger 767 is committed by ledger 1024, beyond the chain, and that into level 2 by ledger 768.
+func TestReplayAfterAnUnmarkedCloneCopiesNoFalseMerge(t *testing.T) {
+	t.Parallel()
+	parameters := generatortest.NewPublicParameters(959, 2)
+	parameters.Upgrades = parameters.Upgrades[:1]
+	source := generatortest.GenerateFrom(t, parameters)
+	for _, index := range []int{2, 4, 5} {
+		t.Run(fmt.Sprint("level ", index), func(t *testing.T) {
+			t.Parallel()
+			directory, _ := prepareClonedNode(t, source, "", func(levels *archive.Levels) { levels[index].Next.Output = levels[0].Curr })
+			node := startNodeIn(t, directory, "", "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath)
+			node.waitForStatus(t, "the end of the sync", func(status *protocol.Status) bool {
+				if status.Halt != nil {
+					t.Fatalf("expected no halt, actual %+v", status.Halt)
+				}
+				return status.Watermark == 959
+			})
+			for _, checkpoint := range []chain.Sequence{831, 959} {
+				requireTrueStateFile(t, source.ArchiveDirectory, node.url, checkpoint)
+			}
+		})
+	}
+}

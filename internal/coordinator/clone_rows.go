@@ -35,16 +35,36 @@ type rowCheck struct {
 	isPassed    bool
 }
 
-// listUnprovenStates returns protocol.Lease.UnprovenStates. The start snapshot of ledgers may also come from a segment that is not stitched yet.
-func (p *prefix) listUnprovenStates(ledgers chain.Range) []chain.Sequence {
-	if index := p.size.Index(ledgers.First) - 1; index >= len(p.stitcher.GetReceipts()) {
-		for _, segment := range p.table.FindChain(index, inventory.Existing) {
-			if segment.Receipt != nil && stitcher.FindMergeSource(segment.Receipt) != "" {
-				return []chain.Sequence{p.size.Range(index).Last}
+// listUnprovenStates returns protocol.Lease.UnprovenStates for a lease of ledgers. An open-ended lease has no last ledger.
+func (p *prefix) listUnprovenStates(ledgers chain.Range) (checkpoints []chain.Sequence) {
+	if ledgers.First == 0 {
+		return nil
+	}
+	stitched, startIndex := p.stitcher.GetReceipts(), p.size.Index(ledgers.First)-1
+	if startIndex >= len(stitched) { // The start snapshot may come from a segment that is not stitched yet.
+		for _, segment := range p.table.FindChain(startIndex, inventory.Existing) {
+			if segment.Receipt != nil && p.hasUnprovenMerges(segment.Receipt) {
+				return []chain.Sequence{p.size.Range(startIndex).Last}
 			}
 		}
 	}
-	return p.stitcher.ListUnprovenStates(ledgers)
+	end := len(stitched)
+	if ledgers.Count() > 0 {
+		end = min(end, p.size.Index(ledgers.Last))
+	}
+	for index := max(startIndex, 0); index < end; index++ {
+		if p.hasUnprovenMerges(stitched[index]) {
+			checkpoints = append(checkpoints, stitched[index].Range.Last)
+		}
+	}
+	return checkpoints
+}
+
+// hasUnprovenMerges reports whether the segment of receipt may have pending merges that only a clone source has stated. The first
+// release with clones neither proved nor marked them, so a cloned segment counts as proven only if this leader had it cloned.
+func (p *prefix) hasUnprovenMerges(receipt *chain.Receipt) bool {
+	isCloned := slices.ContainsFunc(receipt.Provenance, func(run chain.Provenance) bool { return run.ClonedFrom != "" })
+	return stitcher.FindMergeSource(receipt) != "" || isCloned && !p.clones.HasStored(receipt.Range.Last)
 }
 
 // findOpenRowCheck returns the check that path, the stitchable segments of the aligned range with the given index, has yet to pass, or nil.

@@ -65,6 +65,8 @@ type Planner struct {
 	workers     map[string]*worker
 	rejected    map[int]bool
 	unprovable  map[int]bool // see protocol.CloneResult.NeedsReplay
+	// stored holds, by aligned range, the last ledger that a request of this Planner has stored.
+	stored map[int]chain.Sequence
 	// failingSince is the first transient failure after the last success, or zero.
 	failingSince time.Time
 }
@@ -74,6 +76,7 @@ func New(size chain.SegmentSize, anchors *trust.Anchors, contentDigest chain.Anc
 	return &Planner{
 		size: size, anchors: anchors, contentDigest: contentDigest, hasMeta: hasMeta, sourceTimeout: SourceTimeout,
 		workers: map[string]*worker{}, attempts: map[int]*attempt{}, rejected: map[int]bool{}, unprovable: map[int]bool{},
+		stored: map[int]chain.Sequence{},
 	}
 }
 
@@ -151,6 +154,9 @@ func (p *Planner) IsRejected(ledgers chain.Range) bool {
 	return p.rejected[p.size.Index(ledgers.First)]
 }
 
+// HasStored reports whether a request of p has stored, and so proven, the segment that ends with last.
+func (p *Planner) HasStored(last chain.Sequence) bool { return p.stored[p.size.Index(last)] == last }
+
 // DisconnectStore forgets the segments that a store has found.
 func (p *Planner) DisconnectStore(name string) { p.found.removeStore(name) }
 
@@ -166,6 +172,7 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 	silentSince := p.workers[name].fetchTime
 	switch {
 	case result.IsStored:
+		p.stored[index] = result.Range.Last
 		*state, p.failingSince = attempt{retryTime: now.Add(reportGrace)}, time.Time{}
 		return
 	case result.NeedsReplay:

@@ -79,23 +79,6 @@ func FindMergeSource(receipt *chain.Receipt) string {
 	return ""
 }
 
-// ListUnprovenStates returns protocol.Lease.UnprovenStates for a lease of ledgers. An open-ended lease has no last ledger.
-func (s *Stitcher) ListUnprovenStates(ledgers chain.Range) (checkpoints []chain.Sequence) {
-	if ledgers.First == 0 {
-		return nil
-	}
-	end := len(s.receipts)
-	if ledgers.Count() > 0 {
-		end = min(end, s.size.Index(ledgers.Last))
-	}
-	for index := max(s.size.Index(ledgers.First)-1, 0); index < end; index++ {
-		if receipt := s.receipts[index]; FindMergeSource(receipt) != "" {
-			checkpoints = append(checkpoints, receipt.Range.Last)
-		}
-	}
-	return checkpoints
-}
-
 // extendProvenance adds the ledgers of joined above the watermark. The others keep the provenance of their first stitched copy.
 func (s *Stitcher) extendProvenance(joined *chain.Receipt) {
 	s.provenance = appendProvenanceWithin(s.provenance, joined.Provenance, chain.Range{First: s.watermark.Ledger + 1, Last: joined.Range.Last})
