@@ -35,7 +35,8 @@ func newScanCommand() *cobra.Command {
 		Long: `Scan reads every header, transactions, results, state and bucket file of the
 selected checkpoints, for any protocol version, and lists each file that is bad
 or missing. It also checks the pending merges of the state files, as
-stellar-core needs them. URL is an http, https, s3 or file URL, or a directory.
+stellar-core needs them, and counts those that only a sync can prove exactly.
+URL is an http, https, s3 or file URL, or a directory.
 
 Without a trusted hash, a clean scan shows only that the archive is
 self-consistent. A trusted hash proves the ledgers up to it.
@@ -114,10 +115,6 @@ func writeScanReport(destination io.Writer, report *scan.Report) error {
 	if count := len(report.UnverifiedCheckpoints); count > 0 {
 		fmt.Fprintf(output, "Checkpoints without a good header file, whose other files were checked only for format: %d.\n", count)
 	}
-	if report.InexactMerges > 0 {
-		fmt.Fprintf(output, "Pending merges that agree with their inputs, but whose exact content only a sync proves: %d.\n",
-			report.InexactMerges)
-	}
 	if report.LastHash != nil {
 		fmt.Fprintf(output, "Ledger %d has hash %s.\n", report.Range.Last, report.LastHash)
 	}
@@ -128,6 +125,10 @@ func writeScanReport(destination io.Writer, report *scan.Report) error {
 		fmt.Fprintf(output, "Not anchored in full: trusted hashes prove only the headers of ledgers %s.\n", report.AnchoredRanges)
 	default:
 		fmt.Fprintln(output, "Not anchored: no trusted hash proves these ledgers, so only their consistency was checked.")
+	}
+	if report.InexactMerges > 0 {
+		fmt.Fprintf(output, "Not proven: %d pending merges agree with their inputs, but only a sync shows which superseded entries they omit.\n",
+			report.InexactMerges)
 	}
 	return output.Flush()
 }

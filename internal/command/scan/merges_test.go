@@ -2,6 +2,8 @@ package scan_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +16,7 @@ import (
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 )
@@ -163,5 +166,49 @@ func TestInputsInPlaceOfAnOutputAreListed(t *testing.T) {
 		if requireNoError(t, err); len(report.Problems) != 1 || !strings.Contains(report.Problems[0].Reason, "its state is "+state) {
 			t.Errorf("state %s: expected one refusal, actual %+v", state, report)
 		}
+	}
+}
+
+// Each forged output lacks one entry of the true one. Not all can be refuted, but none may count as exact.
+func TestFalseOutputThatPassesIsCountedAsInexact(t *testing.T) {
+	t.Parallel()
+	const checkpoint = 703
+	directory := generateArchive(t, checkpoint, scenario.Upgrade{0, 9})
+	fetchBucket := func(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+		compressed, err := os.ReadFile(filepath.Join(directory, archive.GetBucketPath(hash)))
+		return errors.Join(err, consume(archive.NewDecompressor(bytes.NewReader(compressed))))
+	}
+	path := filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint))
+	original, err := os.ReadFile(path)
+	requireNoError(t, err)
+	var unrefuted *archive.State
+	for index := 1; index <= 4; index++ {
+		for recordIndex, recordCount := 0, 1; recordIndex < recordCount; recordIndex++ {
+			state, err := archive.ParseState(original)
+			requireNoError(t, err)
+			next := &state.Levels[index].Next
+			next.Output = editBucket(t, directory, next.Output, func(records [][]byte) [][]byte {
+				recordCount = len(records)
+				return slices.Delete(records, recordIndex, recordIndex+1)
+			})
+			checker := bucketlist.NewMergeChecker(nil, state, fetchBucket)
+			isExact, err := checker.CheckOutput(t.Context(), index)
+			checker.Close()
+			if errors.Is(err, bucketlist.ErrFalseMerge) {
+				continue
+			}
+			if err != nil || isExact {
+				t.Fatalf("level %d without entry %d: expected a refusal or an inexact result, actual error %v", index, recordIndex, err)
+			}
+			unrefuted = state
+		}
+	}
+	if unrefuted == nil {
+		t.Fatal("expected a chain with an entry that is superseded after its merge began")
+	}
+	requireNoError(t, os.WriteFile(path, unrefuted.Encode(), 0o600))
+	report, err := scan.Run(t.Context(), scan.Options{URL: directory, From: checkpoint})
+	if requireNoError(t, err); report.InexactMerges == 0 {
+		t.Errorf("expected an inexact merge, actual %+v", report)
 	}
 }
