@@ -55,7 +55,8 @@ That does not cover a slow link between the leader and the voters, so a call als
 - The first version decided at each step whether a draining store's copies count. A late upload to it made the store needed again while its removal was already proposed, and the watermark passed a segment that then had no copy. The flag now changes only between commits.
 - A mistyped trusted hash was refused against the coordinator's own receipts, but only logged against a store's, after which the segment would have been set aside.
 
-One window is new. If the last other copy is lost during the one commit that removes a drained store, the store is still removed. Its files remain, and `store add` makes them count again.
+A proposal cannot be withdrawn, so the first version still removed a drained store if the last other copy was lost during that commit, and the node went into `repairing`. The leader now keeps such a store
+as a member, and the next commit resumes its drain. Only a change of leader between the two commits leaves it removed; its files remain, and `store add` makes them count again.
 
 ## At full size
 
@@ -95,7 +96,6 @@ Each row has the fault that the deleted tests injected, and where it is injected
 | `TestOldCatalogAndAnOldStore…`, `TestOldCatalogAndAWipedStore…`, `TestEmptyMajorityWaits…`, `TestColdStartWithAStoreDown…`, `TestDrainOfAnUnheardMajority…`, `TestColdStartNamesTheHalt…`, the cold start of `TestDrainOfTheLastCopies…` | A cold start beside an absent store | `TestColdStartWaitsForTheNewestStore`, `TestColdStartContinuesOnceTheDeadStoreIsDeclaredLost`, `TestLossOfAMajorityNeedsTheOperatorsConsent`, `TestEmptyMajorityFormsANodeOnlyOnce…`, `TestCoordinatorWithoutAQuorumNamesTheAbsentStoresAndTheHalt`. The consent is now `--lost`: that command cannot check for last copies |
 | `TestRecordOfAnotherNodeIsNotMerged`, `TestFirstStoreDoesNotDecideThePassphrase`, `TestShorterForkWithoutANodeIDIsRefused`; `recovery/disk_test.go` (3) | Another node's directory | `TestStoreOfAnotherNodeChangesNothing`, `TestCoordinatorRefusesTheDirectoryOfAnotherNode`, `TestStoreThatIsNoMemberDoesNotDecideThePassphrase`; `migration`: `TestDirectoryOfAnotherNodeIsNeverMigrated` |
 | `TestDuplicateThatWasAdmittedYields…`, `TestWaitingStoreMayReuseTheName…`, `TestDrainedStoreWithoutARecord…`; `recovery`: `membership_test.go` (3), `exclusion_test.go` (3), `TestDuplicateOfADrainedStore…` | Two stores with one name; a drained store returns; a store cannot write | `TestDuplicateOfAConnectedStoreIsNamedAndTakesNothingOver`, `TestDrainedNameIsReusedOnlyByCommand`, `TestAddedStoreThatCannotWriteIsNamedAndStopsNothing`, `TestOneOfTwoStoresIsReplacedAlthoughItCannotWriteItsRecord`. The first process of a name now keeps it, whichever holds more data |
-| `TestPendingRemovalKeepsAStoreThatHasTheLastCopies`; the failover and the cancellation of `TestUploadDuringAStoreRemovalIsNotStitched` | Copies are lost during a drain | `TestDrainKeepsAStoreWhoseCopiesWereLostAgain`, which injects the loss before the removal is proposed; see the window above |
 | `TestSettingIsRefusedWithoutAMajorityOfTheStores` | A command without a quorum | `TestSettingIsRefusedWithoutAQuorum` |
 | `recovery/model_test.go`, `count_limit_test.go`, the rest of `quorum_test.go` | Random histories of the old protocol | The exhaustive search of `consensus`, and the simulator |
 | `TestMetadataOfFormat1…`, `TestUpgradeDiscardsTheAnchorsOfAnUnknownEndpoint`, `TestCountersOfAnEarlierVersion…` | Data of earlier releases | `migration`'s tests on a node of each release; `TestRevokedAnchorsDoNotReturnWithAnOldDisk` |

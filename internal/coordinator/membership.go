@@ -113,20 +113,36 @@ func checkRemainingStores(record *protocol.Record, name string, replicaCount int
 
 // checkLastCopies refuses the removal of the disconnected store name if it may hold settled ledgers that no connected member has.
 func (s *storeSet) checkLastCopies(name string) error {
-	missing := newLedgerSet([]chain.Range{{First: 1, Last: s.getSettled().Ledger}})
-	if store := s.members[name]; store != nil && store.hasInventory {
-		missing.And(newLedgerSet(s.prefix.table.ListCopies(store.Store)))
-	}
-	for _, store := range s.members {
-		if store.Condition == inventory.Connected {
-			missing.AndNot(newLedgerSet(s.prefix.table.ListCopies(store.Store)))
-		}
-	}
+	missing := s.findLastCopies(name)
 	if missing.IsEmpty() {
 		return nil
 	}
 	return newRefusal("store %s is not connected and may hold the last copies of %d ledgers, starting with %d; start it and "+
 		"drain it then, or pass --discard-last-copies to replay them from the sources", name, missing.GetCardinality(), missing.Minimum())
+}
+
+// findLastCopies returns the settled ledgers that the store name may hold, and no other connected member has.
+func (s *storeSet) findLastCopies(name string) *roaring.Bitmap {
+	ledgers := newLedgerSet([]chain.Range{{First: 1, Last: s.getSettled().Ledger}})
+	if store := s.members[name]; store != nil && store.hasInventory {
+		ledgers.And(newLedgerSet(s.prefix.table.ListCopies(store.Store)))
+	}
+	for otherName, store := range s.members {
+		if otherName != name && store.Condition == inventory.Connected {
+			ledgers.AndNot(newLedgerSet(s.prefix.table.ListCopies(store.Store)))
+		}
+	}
+	return ledgers
+}
+
+// isNeededAgain reports whether the record has removed the store name at the end of its drain, but other copies were lost
+// during that commit, so that it holds the last ones. It then remains a member, and the next commit resumes its drain.
+func (s *storeSet) isNeededAgain(name string) bool {
+	store := s.members[name]
+	if store == nil || !store.isRemovalProposed || store.Condition != inventory.Connected {
+		return false
+	}
+	return s.record.FindStore(name).State == protocol.MemberRemoved && !s.findLastCopies(name).IsEmpty()
 }
 
 func newLedgerSet(ranges []chain.Range) *roaring.Bitmap {
@@ -147,16 +163,20 @@ func (s *storeSet) updateDrains() {
 	}
 }
 
-// startRemovals returns the dispensable stores, for the next commit. Until the next call, which follows
-// that commit, their copies do not count: a late upload to one of them must not advance the watermark.
-func (s *storeSet) startRemovals() (names []string) {
+// planRemovals returns the stores whose drain ends, and those whose drain resumes, with the next commit. Until the next call, which
+// follows that commit, their copies do not count: a late upload to one of them must not advance the watermark.
+func (s *storeSet) planRemovals() (drainedNames, resumedNames []string) {
 	for name, store := range s.members {
 		state := s.record.FindStore(name).State
 		isDue := store.isDispensable && state == protocol.MemberDraining
 		if isDue {
-			names = append(names, name)
+			drainedNames = append(drainedNames, name)
 		}
+		if s.isNeededAgain(name) {
+			resumedNames = append(resumedNames, name)
+		}
+		store.isRemovalProposed = isDue || store.isRemovalProposed && state == protocol.MemberRemoved
 		s.prefix.table.SetLeaving(store.Store, isDue || state == protocol.MemberRemoved)
 	}
-	return names
+	return drainedNames, resumedNames
 }

@@ -33,11 +33,14 @@ type proposal struct {
 	watermark *chain.Watermark
 	// drainedStores holds the draining stores whose segments have been moved.
 	drainedStores []string
+	// resumedStores holds the removed stores that are draining again, since they have the last copies of some ledgers.
+	resumedStores []string
 }
 
 // buildProposal returns nil if the record is up to date.
 func (l *leader) buildProposal() *proposal {
-	p := &proposal{settings: l.unsavedSettings, watermark: l.stores.findPreparedWatermark(), drainedStores: l.stores.startRemovals()}
+	p := &proposal{settings: l.unsavedSettings, watermark: l.stores.findPreparedWatermark()}
+	p.drainedStores, p.resumedStores = l.stores.planRemovals()
 	if l.isWorking && l.isIdentityFound() && !l.hasIdentity() {
 		p.identity = new(l.identity)
 	}
@@ -45,7 +48,7 @@ func (l *leader) buildProposal() *proposal {
 		p.stitched = &floor
 		p.tail = buildTail(l.prefix.stitcher, floor.Ledger)
 	}
-	if p.identity == nil && p.settings == nil && p.stitched == nil && p.watermark == nil && len(p.drainedStores) == 0 {
+	if p.identity == nil && p.settings == nil && p.stitched == nil && p.watermark == nil && len(p.drainedStores)+len(p.resumedStores) == 0 {
 		return nil
 	}
 	return p
@@ -74,6 +77,9 @@ func (p *proposal) applyTo(record *protocol.Record) error {
 		// The drain may have been cancelled since.
 		if store.State == protocol.MemberDraining && slices.Contains(p.drainedStores, store.Name) {
 			record.Stores[index].State = protocol.MemberRemoved
+		}
+		if store.State == protocol.MemberRemoved && slices.Contains(p.resumedStores, store.Name) {
+			record.Stores[index].State = protocol.MemberDraining
 		}
 	}
 	return nil

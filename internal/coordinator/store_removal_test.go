@@ -24,12 +24,15 @@ func (n *testNode) startPendingRemoval(stores []*fakeStore) {
 
 func TestUploadDuringAStoreRemovalIsNotStitched(t *testing.T) {
 	for name, test := range map[string]struct {
-		replicaCount int
-		lastLedger   chain.Sequence
+		replicaCount             int
+		lastLedger               chain.Sequence
+		hasFailover, isCancelled bool
 	}{
-		"one replica":   {replicaCount: 1, lastLedger: 127},
-		"two replicas":  {replicaCount: 2, lastLedger: 127},
-		"short segment": {replicaCount: 1, lastLedger: 70},
+		"one replica":     {replicaCount: 1, lastLedger: 127},
+		"two replicas":    {replicaCount: 2, lastLedger: 127},
+		"short segment":   {replicaCount: 1, lastLedger: 70},
+		"failover":        {replicaCount: 1, lastLedger: 127, hasFailover: true},
+		"cancelled drain": {replicaCount: 1, lastLedger: 127, isCancelled: true},
 	} {
 		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 3)
@@ -45,13 +48,61 @@ func TestUploadDuringAStoreRemovalIsNotStitched(t *testing.T) {
 			receipts := []*chain.Receipt{newReceipt(64, test.lastLedger)}
 			upload(receipts, stores[:test.replicaCount]...)
 			time.Sleep(quietDuration)
+			if test.hasFailover {
+				n.restart()
+			}
+			if test.isCancelled {
+				time.AfterFunc(quietDuration, func() { setRecordsStuck(false, stores...) })
+				requireNoError(t, n.administer(protocol.AdminRequest{CancelDrain: "store-a"}))
+				n.waitForWatermark(test.lastLedger)
+				n.waitForMembers("store-a", "store-b", "store-c")
+				return
+			}
 			setRecordsStuck(false, stores...)
+			if test.hasFailover {
+				// The removal was not committed, or it was. In neither case may a ledger be reported whose only copy has left.
+				time.Sleep(lateDuration)
+				if status := n.waitForWatermark(63); status.SyncedLedger == nil {
+					t.Fatalf("expected a copy of every ledger up to the watermark, actual %+v", status)
+				}
+				upload(receipts, stores[1:]...)
+				n.waitForMembers("store-b", "store-c")
+				n.waitForWatermark(test.lastLedger)
+				return
+			}
 			n.waitForMembers("store-b", "store-c")
 			n.requireWatermark(63)
 			upload(receipts, stores[1:]...)
 			n.waitForWatermark(test.lastLedger)
 		})
 	}
+}
+
+func TestPendingRemovalKeepsAStoreThatHasTheLastCopies(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		n.changeSettings(protocol.SettingsChange{Replicas: 1})
+		for _, store := range stores {
+			store.update(func() { store.ignoresCopies = true })
+		}
+		upload(listReceipts(0, 0), stores[0])
+		n.waitForWatermark(63)
+		requireNoError(t, n.drainStore("store-a"))
+		setRecordsStuck(true, stores...)
+		upload(listReceipts(0, 0), stores[1])
+		time.Sleep(quietDuration) // The removal is proposed.
+		stopStores(stores[1])
+		clear(stores[1].receipts)
+		stores[1].start()
+		time.Sleep(quietDuration)
+		setRecordsStuck(false, stores...)
+		time.Sleep(lateDuration)
+		if status := n.requireWatermark(63); len(status.Stores) != 3 || !status.Stores[0].Draining || status.SyncedLedger == nil {
+			t.Fatalf("expected the draining store-a and a copy of every ledger, actual %+v", status)
+		}
+		upload(listReceipts(0, 0), stores[1])
+		n.waitForMembers("store-b", "store-c")
+	})
 }
 
 func TestDrainKeepsAStoreWhoseCopiesWereLostAgain(t *testing.T) {

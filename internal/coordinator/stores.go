@@ -56,6 +56,8 @@ type member struct {
 	hasWriteFailure bool
 	// isDispensable is true while the store is draining and no longer needed.
 	isDispensable bool
+	// isRemovalProposed is true once this leader has proposed the removal that ends the store's drain.
+	isRemovalProposed bool
 	// copyFailure is the last failed copy to the store, or nil.
 	copyFailure *protocol.Problem
 }
@@ -122,7 +124,7 @@ func (s *storeSet) updateRoles(now time.Time) {
 	isFirst := len(s.members) == 0
 	for _, recorded := range s.record.Stores {
 		name, store := recorded.Name, s.members[recorded.Name]
-		if recorded.State == protocol.MemberRemoved {
+		if recorded.State == protocol.MemberRemoved && !s.isNeededAgain(name) {
 			if store != nil {
 				s.prefix.table.RemoveStore(store.Store)
 				delete(s.members, name)
@@ -138,7 +140,7 @@ func (s *storeSet) updateRoles(now time.Time) {
 			}
 		}
 		store.Address = cmp.Or(recorded.Address, store.Address)
-		s.prefix.table.SetUsage(store.Store, recorded.State == protocol.MemberDraining, store.DiskFull)
+		s.prefix.table.SetUsage(store.Store, recorded.State != protocol.MemberActive, store.DiskFull)
 	}
 	for name, session := range s.sessions {
 		store := s.members[name]
