@@ -46,6 +46,7 @@ func DrawSimulatedScenario(kind string, seed uint32) (*scenario.Scenario, error)
 	d.shrink()
 	drawFaults(d)
 	d.varyFaults()
+	d.drawUnwritableEmptyDisk()
 	for index := range d.Mirrors { // A mirror that lags by the whole chain would lack its root state file.
 		d.Mirrors[index].LagCheckpoints = min(d.Mirrors[index].LagCheckpoints, d.Chain.Ledgers.LastCheckpoint().CheckpointIndex())
 	}
@@ -99,6 +100,24 @@ func (d *drawer) varyFaults() {
 			fault.Indexes = d.Perm(d.Cluster.Stores)[:fault.Count]
 		}
 	}
+}
+
+// drawUnwritableEmptyDisk may let a store's writes fail from its start on an empty disk, so that it cannot store its identity.
+func (d *drawer) drawUnwritableEmptyDisk() {
+	index := slices.IndexFunc(d.ProcessFaults, func(fault scenario.ProcessFault) bool {
+		return fault.Action == scenario.ActionFailWrites && fault.Role == scenario.RoleStore
+	})
+	if index < 0 || !d.drawChance(0.3) {
+		return
+	}
+	failure := &d.ProcessFaults[index]
+	failure.Indexes = []int{d.IntN(d.Cluster.Stores)}
+	wipe := *failure
+	wipe.Action = scenario.ActionWipeDisk
+	wipe.DurationMilliseconds = new(300)
+	failure.AtProgress = 0
+	failure.AfterMilliseconds = new(0)
+	d.ProcessFaults = slices.Insert(d.ProcessFaults, index, wipe)
 }
 
 // useHealthySources leaves the cluster as the only cause of a failure, and keeps the watermark moving.
