@@ -52,12 +52,11 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 	}
 	config := w.makeMirrorConfig(settings)
 	config.ReadAheadBytes = w.memory.heapBytes / 16
-	config.GetFreeBytes = func() (uint64, error) {
-		if identity.Engine == engine.NameNone || w.options.BucketDirectory == "" {
-			return vfs.OS{}.GetFreeBytes(w.options.Directory)
-		}
-		return vfs.OS{}.GetFreeBytes(w.options.BucketDirectory)
+	config.SpoolDirectory = w.options.BucketDirectory
+	if identity.Engine == engine.NameNone || w.options.BucketDirectory == "" {
+		config.SpoolDirectory = w.options.Directory
 	}
+	config.GetFreeBytes = func() (uint64, error) { return vfs.OS{}.GetFreeBytes(config.SpoolDirectory) }
 	pool, err := mirror.NewPool(config)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/protocol"
 )
@@ -28,6 +29,7 @@ const (
 const (
 	concurrencyKey = "max_concurrency"
 	bandwidthKey   = "max_mbit_s"
+	bucketSizeKey  = "max_bucket_mb"
 	trustedKey     = "trusted"
 	batchKey       = "ledgers_per_batch"
 	partitionKey   = "batches_per_partition"
@@ -58,31 +60,50 @@ func parseSource(text string, isMetaSource bool) (protocol.MirrorConfig, error) 
 		parsed.URL = name
 	}
 	for pair := range strings.FieldsFuncSeq(caps, func(r rune) bool { return r == '&' }) {
-		key, value, _ := strings.Cut(pair, "=")
-		number, err := strconv.ParseFloat(value, 64)
-		isPositive := err == nil && number > 0 && number <= math.MaxInt32
-		isCount := isPositive && number == math.Trunc(number)
-		switch {
-		case key == batchKey && isMetaSource && isCount:
-			parsed.LedgersPerBatch = uint32(number)
-		case key == partitionKey && isMetaSource && isCount:
-			parsed.BatchesPerPartition = uint32(number)
-		case key == concurrencyKey && isCount:
-			parsed.MaxConcurrency = int(number)
-		case key == bandwidthKey && isPositive:
-			parsed.MaxMbitPerSecond = number
-		case key == trustedKey && isMetaSource && (value == "true" || value == "false"):
-			parsed.IsTrusted = value == "true"
-		case isMetaSource:
-			return parsed, fmt.Errorf("option %.60q is invalid, expected %s=true, %s=COUNT, %s=RATE, %s=COUNT or %s=COUNT", pair, trustedKey, concurrencyKey, bandwidthKey, batchKey, partitionKey)
-		default:
-			return parsed, fmt.Errorf("cap %.60q is invalid, expected %s=COUNT or %s=RATE with a positive number", pair, concurrencyKey, bandwidthKey)
+		if applyOption(&parsed, pair, isMetaSource) {
+			continue
 		}
+		if isMetaSource {
+			return parsed, fmt.Errorf("option %.60q is invalid, expected %s=true, %s=COUNT, %s=RATE, %s=COUNT or %s=COUNT",
+				pair, trustedKey, concurrencyKey, bandwidthKey, batchKey, partitionKey)
+		}
+		return parsed, fmt.Errorf("cap %.60q is invalid, expected %s=COUNT or %s=RATE with a positive number, or %s=COUNT up to %d",
+			pair, concurrencyKey, bandwidthKey, bucketSizeKey, archive.MaxBucketBytes>>20)
 	}
 	if err := sep54.NewLayout(parsed.LedgersPerBatch, parsed.BatchesPerPartition).Validate(); err != nil {
 		return parsed, fmt.Errorf("%s and %s: %w", batchKey, partitionKey, err)
 	}
 	return parsed, nil
+}
+
+// applyOption sets the option KEY=VALUE in config, and reports whether it is valid.
+func applyOption(config *protocol.MirrorConfig, pair string, isMetaSource bool) bool {
+	key, value, _ := strings.Cut(pair, "=")
+	number, err := strconv.ParseFloat(value, 64)
+	isPositive := err == nil && number > 0 && number <= math.MaxInt32
+	isCount := isPositive && number == math.Trunc(number)
+	switch key {
+	case batchKey:
+		config.LedgersPerBatch = uint32(number)
+		return isMetaSource && isCount
+	case partitionKey:
+		config.BatchesPerPartition = uint32(number)
+		return isMetaSource && isCount
+	case concurrencyKey:
+		config.MaxConcurrency = int(number)
+		return isCount
+	case bandwidthKey:
+		config.MaxMbitPerSecond = number
+		return isPositive
+	case bucketSizeKey:
+		config.MaxBucketMiB = int(number)
+		return !isMetaSource && isCount && number <= archive.MaxBucketBytes>>20
+	case trustedKey:
+		config.IsTrusted = value == "true"
+		return isMetaSource && (value == "true" || value == "false")
+	default:
+		return false
+	}
 }
 
 // CheckLakeDirectory returns an error if a meta source is a local path with neither the manifest of a SEP-54 data lake nor layout options.
@@ -113,6 +134,9 @@ func formatMirror(config protocol.MirrorConfig) string {
 	if config.MaxMbitPerSecond > 0 {
 		caps = append(caps, bandwidthKey+"="+strconv.FormatFloat(config.MaxMbitPerSecond, 'f', -1, 64))
 	}
+	if config.MaxBucketMiB > 0 {
+		caps = append(caps, bucketSizeKey+"="+strconv.Itoa(config.MaxBucketMiB))
+	}
 	if config.IsTrusted {
 		caps = append(caps, trustedKey+"=true")
 	}
@@ -138,7 +162,7 @@ func formatMirrorTable(name string, table map[string]any) (string, error) {
 	for _, key := range slices.Sorted(maps.Keys(table)) {
 		switch key {
 		case "url":
-		case concurrencyKey, bandwidthKey, trustedKey, batchKey, partitionKey:
+		case concurrencyKey, bandwidthKey, bucketSizeKey, trustedKey, batchKey, partitionKey:
 			caps = append(caps, fmt.Sprint(key, "=", table[key]))
 		default:
 			return "", fmt.Errorf("unknown keys: %q", name+"."+key)

@@ -115,6 +115,11 @@ func (f *fetch) checkExhausted(now time.Time) error {
 func (f *fetch) finishTransfer(t *transfer, err error) {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
+	f.recordOutcome(t, err)
+}
+
+// recordOutcome is finishTransfer for a caller that holds Pool.mutex.
+func (f *fetch) recordOutcome(t *transfer, err error) {
 	defer f.removeTransfer(t) // Last, so that the slot is granted in the light of this outcome.
 	if err == nil {
 		f.recordSuccess(t)
@@ -139,11 +144,7 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 	switch kind {
 	case protocol.AnswerMissing:
 		m.consecutiveFailures = 0
-		if f.object != nil && f.object.IsDue(m.name) {
-			m.recordRejection(protocol.RejectedFile{Path: t.request.path, Reason: reason})
-		} else if f.object == nil && !f.IsUnproven && answer.kind != protocol.AnswerMissing && f.path != archive.RootStatePath {
-			f.pool.recordMissingFile(t.ctx, m, f.File, reason)
-		}
+		f.blameMissingFile(t, reason)
 	case protocol.AnswerInvalid:
 		m.consecutiveFailures = 0
 		if isBlamed && f.path != archive.RootStatePath {
@@ -158,8 +159,14 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 			f.failingSince = now
 		}
 	}
-	if answer.recheckTime = now.Add(trust.RetryInterval); f.File.Category == archive.CategoryBucket {
-		answer.recheckTime = answer.recheckTime.Add(recheckPauseFactor * now.Sub(t.start))
+	f.storeAnswer(t, answer, kind, reason)
+}
+
+// storeAnswer keeps answer, updated with the failure of t. It requires Pool.mutex.
+func (f *fetch) storeAnswer(t *transfer, answer answerState, kind protocol.AnswerKind, reason string) {
+	answer.recheckTime = time.Now().Add(trust.RetryInterval)
+	if f.File.Category == archive.CategoryBucket {
+		answer.recheckTime = answer.recheckTime.Add(recheckPauseFactor * time.Since(t.start))
 	}
 	// A definite answer stands, whatever a later transient error.
 	isDefinite := answer.kind == protocol.AnswerMissing || answer.kind == protocol.AnswerInvalid
@@ -170,7 +177,17 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 	if f.answers == nil {
 		f.answers = make(map[*mirror]answerState)
 	}
-	f.answers[m] = answer
+	f.answers[t.mirror] = answer
+}
+
+// blameMissingFile holds a 404 against the mirror of t if that should have the file. It requires Pool.mutex.
+func (f *fetch) blameMissingFile(t *transfer, reason string) {
+	m := t.mirror
+	if f.object != nil && f.object.IsDue(m.name) {
+		m.recordRejection(protocol.RejectedFile{Path: t.request.path, Reason: reason})
+	} else if f.object == nil && !f.IsUnproven && f.answers[m].kind != protocol.AnswerMissing && f.path != archive.RootStatePath {
+		f.pool.recordMissingFile(t.ctx, m, f.File, reason)
+	}
 }
 
 func classifyFailure(t *transfer, err error, previous answerState) protocol.AnswerKind {
@@ -194,7 +211,7 @@ func classifyFailure(t *transfer, err error, previous answerState) protocol.Answ
 func (f *fetch) recordSuccess(winner *transfer) {
 	pool, category, size := f.pool, f.File.Category, winner.progress.receivedBytes
 	winner.recordTiming()
-	if f.sample != nil {
+	if f.statedBytes != nil {
 		return // nothing was verified
 	}
 	winner.mirror.recordSuccess(category, time.Now())

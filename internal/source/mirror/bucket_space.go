@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,10 +18,46 @@ const spaceCheckBytes = 4 << 20
 // errSizeProven ends a transfer that has proven a bucket without passing it to the consumer.
 var errSizeProven = errors.New("the bucket is proven, and must be fetched again")
 
+const bucketLimitHint = "; if the bucket is that large, raise max_bucket_mb of the mirror"
+
+// limitBucket returns content, the bucket that t reads, with the size limit of t. It counts t.contentBytes from 0.
+func (t *transfer) limitBucket(content io.Reader) io.Reader {
+	t.contentBytes.Store(0)
+	return &bucketLimiter{content, t}
+}
+
+type bucketLimiter struct {
+	content  io.Reader
+	transfer *transfer
+}
+
+func (l *bucketLimiter) Read(buffer []byte) (int, error) {
+	t := l.transfer
+	if errors.Is(context.Cause(t.ctx), errRaceLost) { // Buffered bytes may inflate to much more padding.
+		return 0, errRaceLost
+	}
+	count, err := l.content.Read(buffer)
+	if t.contentBytes.Add(int64(count)) > t.maxBytes {
+		return 0, fmt.Errorf("%w: bucket has more than %d bytes%s", archive.ErrLimitExceeded, t.maxBytes, t.limitHint)
+	}
+	return count, err
+}
+
+// exceedsFreeSpace reports whether a growing file of sizeBytes is larger than the remaining free space.
+// It checks once in spaceCheckBytes, and keeps the size at the last check in checkedBytes.
+func (p *Pool) exceedsFreeSpace(sizeBytes int64, checkedBytes *int64) bool {
+	if p.getFreeBytes == nil || sizeBytes-*checkedBytes < spaceCheckBytes {
+		return false
+	}
+	*checkedBytes = sizeBytes
+	freeBytes, err := p.getFreeBytes()
+	return err == nil && uint64(sizeBytes) > freeBytes
+}
+
 // spaceGuard passes a bucket through until it exceeds provenBytes or, if that is 0, the remaining free space. Errors are sticky.
 type spaceGuard struct {
 	content                 io.Reader
-	getFreeBytes            func() (uint64, error)
+	pool                    *Pool
 	provenBytes             int64
 	sizeBytes, checkedBytes int64
 	err                     error
@@ -34,11 +71,8 @@ func (g *spaceGuard) Read(buffer []byte) (int, error) {
 	g.sizeBytes += int64(count)
 	if g.provenBytes > 0 && g.sizeBytes > g.provenBytes {
 		g.err = fmt.Errorf("%w: the bucket has at least %d bytes, expected %d", archive.ErrLimitExceeded, g.sizeBytes, g.provenBytes)
-	} else if g.provenBytes == 0 && err == nil && g.sizeBytes-g.checkedBytes >= spaceCheckBytes {
-		g.checkedBytes = g.sizeBytes
-		if freeBytes, err := g.getFreeBytes(); err == nil && uint64(g.sizeBytes) > freeBytes {
-			g.err = errPostponed
-		}
+	} else if g.provenBytes == 0 && err == nil && g.pool.exceedsFreeSpace(g.sizeBytes, &g.checkedBytes) {
+		g.err = errPostponed
 	}
 	if g.err != nil {
 		return 0, g.err
@@ -48,9 +82,6 @@ func (g *spaceGuard) Read(buffer []byte) (int, error) {
 
 // verifyWithinSpace calls f.verify with a bucket, or only proves it. It may return errPostponed or errSizeProven.
 func (f *fetch) verifyWithinSpace(content io.Reader) error {
-	if f.pool.getFreeBytes == nil {
-		return f.verify(content)
-	}
 	if f.needsProvenSize {
 		sizeBytes, err := io.Copy(io.Discard, archive.NewBucketReader(content, f.File.Bucket))
 		if err != nil {
@@ -59,7 +90,7 @@ func (f *fetch) verifyWithinSpace(content io.Reader) error {
 		f.needsProvenSize, f.provenBytes = false, sizeBytes
 		return errSizeProven
 	}
-	guard := &spaceGuard{content: content, getFreeBytes: f.pool.getFreeBytes, provenBytes: f.provenBytes}
+	guard := &spaceGuard{content: content, pool: f.pool, provenBytes: f.provenBytes}
 	if err := f.verify(guard); guard.err == nil {
 		return err
 	}

@@ -15,12 +15,28 @@ const (
 	sniffBytes = 16
 )
 
-// readContent calls f.verify with the uncompressed form of content, the body of t.
+// readContent calls the consumer with the uncompressed form of content, the body of t.
+func (f *fetch) readContent(content io.Reader, t *transfer) error {
+	return f.decodeContent(content, t, func(content io.Reader) error {
+		switch f.File.Category {
+		case categoryObject:
+			return f.object.Verify(t.mirror.name, t.request.path, content)
+		case archive.CategoryTransactions, archive.CategoryResults:
+			return f.verifyRecords(content)
+		case archive.CategoryBucket:
+			return f.verifyWithinSpace(t.limitBucket(content))
+		default:
+			return f.verify(content)
+		}
+	})
+}
+
+// decodeContent calls verify with the uncompressed form of content, the body of t.
 //
 // Content-Encoding: gzip on an .xdr.gz file may label the file's own
 // compression or add a second layer. No record stream starts with the gzip
 // magic number, so the inflated bytes tell which.
-func (f *fetch) readContent(content io.Reader, t *transfer) error {
+func (f *fetch) decodeContent(content io.Reader, t *transfer, verify func(io.Reader) error) error {
 	if !t.progress.response.isGzipEncoded {
 		buffered := bufio.NewReaderSize(content, sniffBytes)
 		// An error is sticky, so verify sees it.
@@ -42,14 +58,5 @@ func (f *fetch) readContent(content io.Reader, t *transfer) error {
 		defer decompressor.Close()
 		content = decompressor
 	}
-	if f.object != nil {
-		return f.object.Verify(t.mirror.name, t.request.path, content)
-	}
-	if f.File.Category == archive.CategoryTransactions || f.File.Category == archive.CategoryResults {
-		return f.verifyRecords(content)
-	}
-	if f.File.Category == archive.CategoryBucket {
-		return f.verifyBucket(content, t)
-	}
-	return f.verify(content)
+	return verify(content)
 }

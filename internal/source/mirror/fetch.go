@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -39,8 +38,8 @@ type fetch struct {
 	piece *piece
 	// object, if set, is fetched instead of File. Its Verify replaces verify.
 	object *ObjectRequest
-	// sample, if set, limits the request and receives its sizes. It replaces verify.
-	sample *probe
+	// statedBytes, if set, limits the request to one byte and receives the size of the file. It replaces verify.
+	statedBytes *int64
 	// isProbe is true within the context of WithProbe.
 	isProbe bool
 	// failedStripe, if set, is an attempt from several mirrors that failed verification.
@@ -48,6 +47,7 @@ type fetch struct {
 	// needsProvenSize is true from when a copy of a bucket has outgrown the free space until provenBytes is known.
 	needsProvenSize bool
 	provenBytes     int64
+	lostRaceCount   int
 
 	wakeup   wait.Signal
 	buffered chan *transfer // whose prefix is complete, or that failed
@@ -60,13 +60,7 @@ type fetch struct {
 	isQueued       bool
 	needsWholeFile bool    // an attempt in pieces has failed
 	granted        *mirror // reserved for f while it was queued
-	failoverCount  int
-	preferred      *mirror // the successor of the last failover, until it is asked
-	// abandonedBytes holds how much of the file each mirror had sent at its last failover.
-	abandonedBytes map[*mirror]int64
-	// statedSizes holds the size of each mirror's file of a bucket, and postponedCopies the copies that were abandoned for their size.
-	statedSizes     map[*mirror]int64
-	postponedCopies map[*mirror]postponedCopy
+	preferred      *mirror // whose copy is proven, until it is asked
 }
 
 // Fetch calls verify with the uncompressed content of the file from one mirror
@@ -91,25 +85,22 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 		}
 		select {
 		case t := <-f.buffered:
-			if !f.isRunning(t) { // It has lost a race.
+			if !f.selectTransfer(t) { // It has lost to a hedge.
 				t.closeBody()
 				continue
 			}
-			f.releaseReservation()
-			err := f.verifyTransfer(t)
+			err := f.verifyTransfer(ctx, t)
 			if consumer, ok := errors.AsType[consumerError](err); ok {
 				f.discardTransfer(t)
 				return "", consumer.error
 			}
-			if err != nil && ctx.Err() != nil {
+			if err != nil && ctx.Err() != nil || errors.Is(err, errRaceLost) {
 				f.discardTransfer(t)
 			} else if errors.Is(err, errPostponed) {
 				f.postponeTransfer(t)
 			} else if errors.Is(err, errSizeProven) {
 				f.repeatTransfer(t)
-			} else if errors.Is(err, errTooSlow) {
-				f.abandonTransfer(t)
-			} else if f.piece == nil && f.sample == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {
+			} else if f.piece == nil && f.statedBytes == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {
 				f.restartWhole(t)
 			} else if f.finishTransfer(t, err); err == nil {
 				return t.mirror.name, nil
@@ -158,46 +149,59 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 	return nil
 }
 
-func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
+// addTransfer returns a transfer of the whole file from m, whose slot is reserved. It requires Pool.mutex.
+func (f *fetch) addTransfer(ctx context.Context, m *mirror, now time.Time) *transfer {
 	t := &transfer{
 		pool: f.pool, mirror: m, location: m.location, start: now, holdsSlot: true, noteProgress: activity.GetObserver(ctx),
 		request:  fileRequest{path: f.path, bypassCache: f.answers[m].kind == protocol.AnswerMissing},
 		maxBytes: archive.GetMaxFileBytes(f.File.Category), isRecheck: f.isSettled(f.answers[m], now),
 	}
-	switch {
-	case f.object != nil:
+	if f.object != nil {
 		t.object, t.maxBytes = f.object, archive.MaxCheckpointFileBytes
-	case f.piece != nil:
-		t.request.piece = byteRange{f.piece.first, pieceBytes}
-		t.request.fileBytes, t.head = f.piece.stripe.fileBytes, f.piece.stripe.head
-	case f.sample != nil:
-		t.request.piece = byteRange{0, f.sample.requestedBytes}
-	case f.canStripe(m):
-		t.request.piece = byteRange{0, pieceBytes}
+	} else if f.File.Category == archive.CategoryBucket {
+		t.maxBytes, t.limitHint = m.maxBucketBytes, bucketLimitHint
 	}
-	var attemptContext context.Context
-	attemptContext, t.detach = context.WithCancel(ctx)
-	t.ctx, t.abort = context.WithCancelCause(attemptContext)
-	if len(f.running) > 0 { // Charged in advance, so that a burst of hedges cannot exceed the budget.
-		t.chargedBytes = int64(max(f.pool.typicalBytes[f.File.Category], blockBytes))
-		f.pool.hedging.duplicateBytes += t.chargedBytes
-	}
+	t.attemptContext, t.detach = context.WithCancel(ctx)
+	t.ctx, t.abort = context.WithCancelCause(t.attemptContext)
 	if f.attemptCount++; m == f.preferred {
 		f.preferred = nil
 	}
 	f.running = append(f.running, t)
+	return t
+}
+
+func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
+	t := f.addTransfer(ctx, m, now)
+	switch {
+	case f.piece != nil:
+		t.request.piece = byteRange{f.piece.first, pieceBytes}
+		t.request.fileBytes, t.head = f.piece.stripe.fileBytes, f.piece.stripe.head
+	case f.statedBytes != nil:
+		t.request.piece = byteRange{0, 1}
+	case f.canStripe(m):
+		t.request.piece = byteRange{0, pieceBytes}
+	}
+	if len(f.running) > 1 { // Charged in advance, so that a burst of hedges cannot exceed the budget.
+		t.chargedBytes = int64(max(f.pool.typicalBytes[f.File.Category], blockBytes))
+		f.pool.hedging.duplicateBytes += t.chargedBytes
+	}
 	go func() {
 		if t.readPrefix(); errors.Is(t.err, io.EOF) { // Verification needs no connection.
 			f.pool.mutex.Lock()
 			t.releaseSlot()
 			f.pool.mutex.Unlock()
 		}
-		select {
-		case f.buffered <- t:
-		case <-attemptContext.Done():
-			t.closeBody()
-		}
+		f.deliverTransfer(t)
 	}()
+}
+
+// deliverTransfer passes t to the goroutine of the consumer.
+func (f *fetch) deliverTransfer(t *transfer) {
+	select {
+	case f.buffered <- t:
+	case <-t.attemptContext.Done():
+		t.closeBody()
+	}
 }
 
 // releaseSlot is idempotent and requires Pool.mutex.
@@ -208,30 +212,34 @@ func (t *transfer) releaseSlot() {
 	}
 }
 
-func (f *fetch) verifyTransfer(t *transfer) error {
+func (f *fetch) verifyTransfer(ctx context.Context, t *transfer) error {
 	defer t.closeBody()
 	switch {
 	case t.hasFailed():
 		return t.err
-	case f.sample != nil:
-		return f.finishProbe(t)
+	case f.statedBytes != nil:
+		return f.recordStatedSize(t)
 	case f.piece != nil:
 		f.piece.content, f.piece.source = t.prefix, t.mirror
 		return nil
 	case t.progress.response.sizeBytes < t.progress.response.fileBytes:
-		return f.verifyStripe(t)
+		return f.runRace(ctx, t, func() error { return f.verifyStripe(t) })
+	case t.err != nil && f.File.Category != archive.CategoryBucket: // Even a complete file of a bucket may inflate to padding.
+		return f.verifyWhole(t)
 	}
-	readContent := f.readContent
-	if t.err == nil {
-		readContent = f.readWithFailover
+	if t.err == nil && t.spool == nil {
 		go f.superviseStream(t)
 	}
-	content := io.MultiReader(bytes.NewReader(t.prefix), t)
+	return f.runRace(ctx, t, func() error { return f.verifyWhole(t) })
+}
+
+func (f *fetch) verifyWhole(t *transfer) error {
+	content := t.openContent()
 	if f.failedStripe == nil {
-		return readContent(content, t)
+		return f.readContent(content, t)
 	}
 	var checksums pieceChecksums
-	err := readContent(io.TeeReader(content, &checksums), t)
+	err := f.readContent(io.TeeReader(content, &checksums), t)
 	if err == nil {
 		f.failedStripe.blameWrongPiece(&checksums)
 	}
@@ -260,10 +268,8 @@ func (f *fetch) removeTransfer(t *transfer) {
 	t.releaseSlot()
 }
 
-// releaseReservation gives up f's entry in the queue and any slot that it was granted.
+// releaseReservation gives up f's entry in the queue and any slot that it was granted. It requires Pool.mutex.
 func (f *fetch) releaseReservation() {
-	f.pool.mutex.Lock()
-	defer f.pool.mutex.Unlock()
 	f.leaveQueue()
 	if m := f.granted; m != nil {
 		f.granted = nil
@@ -273,9 +279,9 @@ func (f *fetch) releaseReservation() {
 
 // cancelAttempts releases everything that f still holds.
 func (f *fetch) cancelAttempts() {
-	f.releaseReservation()
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
+	f.releaseReservation()
 	for len(f.running) > 0 {
 		f.removeTransfer(f.running[0])
 	}
@@ -286,9 +292,13 @@ func (f *fetch) cancelAttempts() {
 	}
 }
 
-// isRunning reports whether t still belongs to f.
-func (f *fetch) isRunning(t *transfer) bool {
+// selectTransfer reports whether t still belongs to f. If so, f stops waiting for a slot.
+func (f *fetch) selectTransfer(t *transfer) bool {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
-	return slices.Contains(f.running, t)
+	if !slices.Contains(f.running, t) {
+		return false
+	}
+	f.releaseReservation()
+	return true
 }

@@ -94,7 +94,8 @@ func (f *fetch) observeTransfer(t *transfer) bool {
 func (f *fetch) cancelHedgesBehind(t *transfer) {
 	for _, hedge := range slices.Clone(f.running) {
 		hedged := hedge.getProgress()
-		if hedge.start.After(t.start) && hedge.holdsSlot && hedged.waited >= minHedgeDelay && hedged.receivedBytes < blockBytes {
+		isHedge := hedge.start.After(t.start) && hedge.spool == nil
+		if isHedge && hedge.holdsSlot && hedged.waited >= minHedgeDelay && hedged.receivedBytes < blockBytes {
 			hedge.recordTiming()
 			f.pool.hedging.duplicateBytes += hedged.receivedBytes
 			f.removeTransfer(hedge)
@@ -115,7 +116,7 @@ func (f *fetch) superviseStream(t *transfer) {
 		case <-ticker.C:
 		}
 		f.pool.mutex.Lock()
-		if t.ctx.Err() == nil && f.observeTransfer(t) && t.monitor.lateCount == 1 && t.getProgress().response.acceptsRanges {
+		if t.ctx.Err() == nil && f.observeTransfer(t) && t.monitor.lateCount == 1 {
 			t.reconnect()
 		}
 		f.pool.mutex.Unlock()

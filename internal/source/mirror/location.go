@@ -9,6 +9,7 @@ import (
 
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/wire/protocol"
 )
 
 // location is a parsed mirror URL. It is immutable.
@@ -38,6 +39,11 @@ func IsName(text string) bool {
 	location, err := parseLocation(text)
 	text = strings.TrimRight(text, "/")
 	return err == nil && (strings.EqualFold(text, strings.TrimRight(location.name, "/")) || strings.EqualFold(text, location.address))
+}
+
+// IsCapChange reports whether config is only a mirror's name with caps, so that a known mirror keeps its credentials.
+func IsCapChange(config protocol.MirrorConfig) bool {
+	return IsName(config.URL) && (config.MaxConcurrency != 0 || config.MaxMbitPerSecond != 0 || config.MaxBucketMiB != 0)
 }
 
 func parseLocation(text string) (*location, error) {

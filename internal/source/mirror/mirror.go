@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -54,8 +55,7 @@ type mirror struct {
 	onRejection   func()
 	// servedWrongPiece restricts the mirror to whole files, whose failures cost less.
 	servedWrongPiece bool
-	// statedFalseSize is true once the mirror has delayed a good copy of a bucket by stating a small size.
-	statedFalseSize bool
+	maxBucketBytes   int64
 
 	// The concurrency window doubles each round trip until the first 429, and
 	// then follows additive increase and decrease. Each increase
@@ -98,6 +98,7 @@ func (m *mirror) configure(location *location, config protocol.MirrorConfig) {
 	if m.maxConcurrency = config.MaxConcurrency; m.maxConcurrency == 0 {
 		m.maxConcurrency = DefaultMaxConcurrency
 	}
+	m.maxBucketBytes = int64(cmp.Or(config.MaxBucketMiB, DefaultMaxBucketMiB)) << 20
 	m.window = min(m.window, float64(m.maxConcurrency))
 	limit := rate.Inf
 	if config.MaxMbitPerSecond > 0 {

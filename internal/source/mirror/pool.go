@@ -26,6 +26,8 @@ import (
 const (
 	DefaultTransientTimeout = 5 * time.Minute
 	DefaultMaxConcurrency   = 64
+	// DefaultMaxBucketMiB is over twice the largest bucket in docs/sizing.md.
+	DefaultMaxBucketMiB = 32 << 10
 )
 
 // Config is the part of a pool that can change while it runs.
@@ -39,6 +41,8 @@ type Config struct {
 	ReadAheadBytes int64
 	// GetFreeBytes, if not nil, returns the free space of the disk on which consumers store buckets. It is read only by NewPool.
 	GetFreeBytes func() (uint64, error)
+	// SpoolDirectory is on that disk, and holds the second transfer of a race. The default is os.TempDir. It is read only by NewPool.
+	SpoolDirectory string
 	// OnRejection, if not nil, is called for each of the first protocol.MaxRejectedFiles
 	// rejected files of a mirror. It must not block or call the pool.
 	OnRejection func()
@@ -51,8 +55,9 @@ type Pool struct {
 	client         *http.Client
 	readAheadSlots *semaphore.Weighted
 	// largeRecords bounds the bytes of the large records that are not verified yet.
-	largeRecords *semaphore.Weighted
-	getFreeBytes func() (uint64, error)
+	largeRecords   *semaphore.Weighted
+	getFreeBytes   func() (uint64, error)
+	spoolDirectory string
 
 	// lifetime bounds the background reads of root state files.
 	lifetime context.Context
@@ -73,6 +78,7 @@ type Pool struct {
 func NewPool(config Config) (*Pool, error) {
 	pool := &Pool{client: newHTTPClient(), readAheadSlots: semaphore.NewWeighted(max(config.ReadAheadBytes/pieceBytes, minReadAheadPieces)), typicalBytes: make(map[archive.Category]float64)}
 	pool.largeRecords, pool.getFreeBytes = semaphore.NewWeighted(archive.MaxRecordBytes), config.GetFreeBytes
+	pool.spoolDirectory = config.SpoolDirectory
 	if err := pool.Configure(config); err != nil {
 		return nil, err
 	}
@@ -93,11 +99,19 @@ func (p *Pool) Configure(config Config) error {
 			return fmt.Errorf("mirror %s: max_concurrency=%d and max_mbit_s=%g must not be negative",
 				location.name, mirrorConfig.MaxConcurrency, mirrorConfig.MaxMbitPerSecond)
 		}
+		if mirrorConfig.MaxBucketMiB < 0 || int64(mirrorConfig.MaxBucketMiB) > archive.MaxBucketBytes>>20 {
+			return fmt.Errorf("mirror %s: max_bucket_mb is %d, expected at most %d",
+				location.name, mirrorConfig.MaxBucketMiB, archive.MaxBucketBytes>>20)
+		}
 		locations[index] = location
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var mirrors []*mirror
+	largestBucketMiB := DefaultMaxBucketMiB
+	for _, mirrorConfig := range config.Mirrors {
+		largestBucketMiB = max(largestBucketMiB, mirrorConfig.MaxBucketMiB)
+	}
 	for index, location := range locations {
 		hasName := func(m *mirror) bool { return m.name == location.name }
 		if slices.ContainsFunc(mirrors, hasName) {
@@ -108,7 +122,11 @@ func (p *Pool) Configure(config Config) error {
 		} else {
 			mirrors = append(mirrors, newMirror(location.name))
 		}
-		mirrors[len(mirrors)-1].configure(location, config.Mirrors[index])
+		mirrorConfig := config.Mirrors[index]
+		if mirrorConfig.IsCloneSource { // Its URL takes no options.
+			mirrorConfig.MaxBucketMiB = largestBucketMiB
+		}
+		mirrors[len(mirrors)-1].configure(location, mirrorConfig)
 		mirrors[len(mirrors)-1].onRejection = config.OnRejection
 	}
 	p.mirrors, p.hasCloneSource = mirrors, slices.ContainsFunc(mirrors, func(m *mirror) bool { return m.isCloneSource })

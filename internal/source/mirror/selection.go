@@ -33,7 +33,7 @@ func (f *fetch) rankMirror(m *mirror, now time.Time) (rank int, isEligible bool)
 	}
 	isSettled := f.isSettled(answer, now)
 	if !f.includesMirror(m) || now.Before(f.getBlockedUntil(m)) || now.Before(answer.retryAt) ||
-		isSettled && !f.needsRecheck(answer, now) || runningCount >= maxAttemptsPerMirror || f.isAwaitingSmallerCopy(m, now) {
+		isSettled && !f.needsRecheck(answer, now) || runningCount >= maxAttemptsPerMirror {
 		return 0, false
 	}
 	if m == f.preferred {

@@ -2,7 +2,9 @@ package mirror
 
 import (
 	"context"
+	"errors"
 
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/stellar/archive"
 )
 
@@ -10,7 +12,24 @@ import (
 // or -1 if that mirror states none. Nothing proves the size, so it serves only for
 // estimates. Each mirror is asked at most once, for one byte.
 func (p *Pool) GetSize(ctx context.Context, file archive.File) (sizeBytes int64, err error) {
-	f := &fetch{Request: Request{File: file, IsOptional: true, IsUnproven: true}, pool: p, path: file.Path(), sample: &probe{requestedBytes: 1}}
+	return p.requestSize(ctx, file, nil)
+}
+
+// requestSize is GetSize. Unless only is nil, it asks that mirror alone, and the reply is no progress of ctx.
+func (p *Pool) requestSize(ctx context.Context, file archive.File, only *mirror) (sizeBytes int64, err error) {
+	if only != nil {
+		ctx = activity.WithObserver(ctx, func() {})
+	}
+	request := Request{File: file, IsOptional: true, IsUnproven: true}
+	f := &fetch{Request: request, pool: p, path: file.Path(), only: only, statedBytes: &sizeBytes}
 	_, err = f.run(ctx)
-	return f.sample.fileBytes, err
+	return sizeBytes, err
+}
+
+// recordStatedSize finishes a request of requestSize.
+func (f *fetch) recordStatedSize(t *transfer) error {
+	if *f.statedBytes = t.progress.response.fileBytes; *f.statedBytes == 0 {
+		return errors.New("the file is empty")
+	}
+	return nil
 }

@@ -99,18 +99,26 @@ func (f *fetch) verifyStripe(head *transfer) error {
 	head.stripe = s
 	f.pool.mutex.Unlock()
 	s.fillWindow()
-	err := f.readWithFailover(io.MultiReader(bytes.NewReader(head.prefix), s), head)
+	err := f.readContent(io.MultiReader(bytes.NewReader(head.prefix), s), head)
 	s.close()
-	if _, isConsumerError := errors.AsType[consumerError](err); err == nil || isConsumerError || errors.Is(err, errTooSlow) || errors.Is(err, errSizeProven) {
+	if errors.Is(context.Cause(head.ctx), errRaceLost) { // The pieces were not refuted.
 		return err
 	}
-	if s.err == nil && !slices.ContainsFunc(s.sources, func(source pieceSource) bool { return source.mirror != head.mirror }) {
+	if _, isConsumerError := errors.AsType[consumerError](err); err == nil || isConsumerError || errors.Is(err, errSizeProven) {
+		return err
+	}
+	if s.err == nil && !s.hasSeveralSources() {
 		return err
 	}
 	if s.err == nil {
 		f.failedStripe = s
 	}
 	return errRestartWhole
+}
+
+// hasSeveralSources reports whether the consumed pieces came from more than one mirror. A nil s has none.
+func (s *stripe) hasSeveralSources() bool {
+	return s != nil && slices.ContainsFunc(s.sources, func(source pieceSource) bool { return source.mirror != s.head.mirror })
 }
 
 func (s *stripe) fillWindow() {

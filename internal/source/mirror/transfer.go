@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// prefixBytes of each file are buffered before verification starts. Only
-	// one transfer of a file is verified at a time, so transfers race only
+	// one transfer of a file is verified at a time, so hedges run only
 	// until they have this much.
 	prefixBytes = 1 << 20
 	// unsizedPrefixBytes applies to a response without a length, which may be endless.
@@ -38,12 +39,18 @@ type transfer struct {
 	object       *ObjectRequest // nil for an archive file
 	head         *transfer      // for a piece, the transfer of the first one
 	maxBytes     int64
+	limitHint    string // follows maxBytes in an error
+	spool        *spool // set for a rival
 	noteProgress func()
 	isRecheck    bool // see fetch.needsRecheck
 	start        time.Time
 	ctx          context.Context
 	abort        context.CancelCauseFunc // fails the transfer; the fetch still receives it
-	detach       context.CancelFunc      // also tells it that the fetch no longer waits
+	// detach ends attemptContext, the parent of ctx, when the fetch no longer waits for the transfer.
+	detach         context.CancelFunc
+	attemptContext context.Context
+	// contentBytes is how much of a bucket has been inflated.
+	contentBytes atomic.Int64
 
 	// Owned by the reader.
 	body          io.ReadCloser
@@ -58,7 +65,6 @@ type transfer struct {
 	chargedBytes int64 // to the hedge budget, while it runs
 	monitor      monitor
 	stripe       *stripe // the pieces that follow it, or nil
-	successor    *mirror // set if it is aborted with errTooSlow
 
 	mutex        sync.Mutex
 	progress     progress
@@ -115,11 +121,13 @@ func (t *transfer) endWait(receivedBytes int, opened *response) {
 	}
 }
 
-// reconnect makes the reader drop the current response and resume with a new request.
+// reconnect makes the reader drop the current response and resume with a new request, if the mirror offers ranges.
 func (t *transfer) reconnect() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.disconnect()
+	if t.progress.response != nil && t.progress.response.acceptsRanges {
+		t.disconnect()
+	}
 }
 
 func (t *transfer) connect() error {
@@ -147,7 +155,7 @@ func (t *transfer) readPrefix() {
 	}
 	capacity := t.progress.response.sizeBytes
 	if fileBytes := t.progress.response.fileBytes; fileBytes > t.maxBytes {
-		t.setError(fmt.Errorf("%w: file has %d bytes, the limit is %d", archive.ErrLimitExceeded, fileBytes, t.maxBytes))
+		t.setError(fmt.Errorf("%w: file has %d bytes, the limit is %d%s", archive.ErrLimitExceeded, fileBytes, t.maxBytes, t.limitHint))
 		return
 	}
 	if capacity < 0 {
@@ -165,7 +173,7 @@ func (t *transfer) Read(buffer []byte) (int, error) {
 		received := t.progress.receivedBytes
 		switch {
 		case received > t.maxBytes:
-			t.setError(fmt.Errorf("%w: file has more than %d bytes", archive.ErrLimitExceeded, t.maxBytes))
+			t.setError(fmt.Errorf("%w: file has more than %d bytes%s", archive.ErrLimitExceeded, t.maxBytes, t.limitHint))
 		case received == t.progress.response.sizeBytes, errors.Is(err, io.EOF) && t.progress.response.sizeBytes < 0:
 			t.closeBody()
 			t.err = io.EOF

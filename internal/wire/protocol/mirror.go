@@ -14,6 +14,8 @@ type MirrorConfig struct {
 	// MaxMbitPerSecond caps the bandwidth: of the cluster in configuration, and
 	// of the receiving process in Settings.
 	MaxMbitPerSecond float64 `toml:"max_mbit_s,omitempty"`
+	// MaxBucketMiB caps the size of a bucket from this mirror, compressed or not. No hash covers that size.
+	MaxBucketMiB int `toml:"max_bucket_mb,omitempty" json:",omitempty"`
 	// IsCloneSource marks the archive of a node or backup that is cloned. It is asked first for header files and last for others.
 	IsCloneSource bool `toml:"-"`
 	// IsTrusted applies to a meta source: its meta is accepted where the state cannot be recomputed from it.

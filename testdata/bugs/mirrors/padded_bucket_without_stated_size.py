@@ -1,7 +1,7 @@
-"""A padded bucket is read up to 100 GiB if no other source has the file.
+"""A padded bucket is read beyond max_bucket_mb if no other source has the file.
 
 The only mirror answers one bucket of under 10 kB with well-framed records, and stops after 256 MiB.
-Expected: the worker abandons the reply earlier. With --no-trigger, the padding ends after 8 MiB.
+Expected: the worker abandons the reply earlier, at the mirror's max_bucket_mb of 128. With --no-trigger, the padding ends after 8 MiB.
 
 usage: padded_bucket_without_stated_size.py BINARY [--no-trigger]
 """
@@ -34,7 +34,7 @@ def check_transfer():
             sent_counts.append(sent_count)
             has_reply_ended.set()
 
-    MirrorCluster([Mirror(serve_file)], [*chain.all_hashes_flags, "--engine", "none"], worker_count=1).start()
+    MirrorCluster([Mirror(serve_file).url + "#max_bucket_mb=128"], [*chain.all_hashes_flags, "--engine", "none"], worker_count=1).start()
     require(has_reply_ended.wait(120), "no reply for the bucket has ended")
     log(f"MiB sent in the first reply for the bucket: {sent_counts[0]}")
     return sent_counts[0] >= LIMIT_MIB

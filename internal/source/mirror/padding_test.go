@@ -57,7 +57,7 @@ func TestFalseSmallSizeDoesNotExcludeTheGoodCopyOfABucket(t *testing.T) {
 	})
 }
 
-func TestPaddedBucketIsNotReadAgainWhileASmallerCopyMayArrive(t *testing.T) {
+func TestPaddedBucketIsAbandonedAlthoughTheSmallerCopyFailsAtFirst(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
 		const paddingMirrorCount, maxPaddingMiB, failureCount = 2, 1024, 1
 		bucket, padding := newTestBucket(t, 1000), newTestBucket(t, 1<<20)
@@ -65,7 +65,7 @@ func TestPaddedBucketIsNotReadAgainWhileASmallerCopyMayArrive(t *testing.T) {
 		urls := []string{startServer(t, func(writer http.ResponseWriter, request *http.Request) {
 			switch isSizeRequest := request.Header.Get("Range") == "bytes=0-0"; {
 			case isSizeRequest && sizeRequestCount.Add(1) > 1,
-				!isSizeRequest && paddedCount.Load() >= paddingMirrorCount && downloadCount.Add(1) > failureCount:
+				!isSizeRequest && sizeRequestCount.Load() > 1 && downloadCount.Add(1) > failureCount:
 				bucket.serve(writer, request)
 			case isSizeRequest || sizeRequestCount.Load() > 1:
 				writer.WriteHeader(http.StatusServiceUnavailable)

@@ -87,8 +87,8 @@ func TestMirrorThatWasDemotedByAnOutageRelievesASlowOne(t *testing.T) {
 					}
 				})))
 				requireNoError(t, bucket.fetch(t, pool))
-				if stats := pool.GetStats(); stats[1].PiecesFetched < 2 {
-					t.Errorf("expected several pieces from the fast mirror, actual %+v", stats)
+				if stats := pool.GetStats(); stats[1].BytesFetched < 2<<20 || sentBytes.Load() > 4<<20 {
+					t.Errorf("expected most of the file from the fast mirror, actual %+v", stats)
 				}
 			})
 		})
