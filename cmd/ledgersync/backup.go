@@ -22,7 +22,7 @@ func newBackupCommand() *cobra.Command {
 	var location string
 	var options backup.Options
 	command := &cobra.Command{
-		Use:   "backup --node URL --output PATH|s3://BUCKET/PREFIX",
+		Use:   "backup --node URL --output PATH|s3://BUCKET/PREFIX|gs://BUCKET/PREFIX",
 		Short: "Write or extend a backup that sync --clone-from restores",
 		Long: `Backup copies what the node stores, meta included, up to its watermark. Running it
 again rereads the backup, and writes what is absent or damaged. An interrupted backup
@@ -38,7 +38,7 @@ the data passes through this command.`,
 		RunE: func(command *cobra.Command, _ []string) error { return runBackup(command, &node, location, options) },
 	}
 	node.register(command)
-	command.Flags().StringVar(&location, "output", "", "`location` of the backup: a directory or s3://BUCKET/PREFIX")
+	command.Flags().StringVar(&location, "output", "", "`location` of the backup: a directory, or an s3 or gs URL")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "`number` of segments in flight (default: 8 for each store)")
 	command.Flags().BoolVar(&options.SkipsCheck, "no-check", false, "keep the files of earlier runs without rereading them for damage")
 	return command
@@ -46,7 +46,7 @@ the data passes through this command.`,
 
 func runBackup(command *cobra.Command, node *nodeFlags, location string, options backup.Options) (err error) {
 	if location == "" {
-		return newUsageError("--output is required; set it to a directory or s3://BUCKET/PREFIX")
+		return newUsageError("--output is required; set it to a directory, or an s3 or gs URL")
 	}
 	if options.Output, err = objectstore.Open(location); err != nil {
 		return newUsageError("--output: %w", err)

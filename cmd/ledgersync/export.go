@@ -60,7 +60,7 @@ It exits 1 and names each existing object whose meta contradicts the node's.`,
 		RunE:    func(command *cobra.Command, _ []string) error { return runExport(command, &node, options, format) },
 	}
 	node.register(command)
-	command.Flags().StringVar(&options.Directory, "output", "", "`location` of the archive: a directory or s3://BUCKET/PREFIX")
+	command.Flags().StringVar(&options.Directory, "output", "", "`location` of the archive: a directory, or an s3 or gs URL")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "`number` of files in flight (default: twice the cores, at most 64)")
 	command.Flags().BoolVar(&options.AcceptsClearedMerges, "accept-cleared-merges", false, "write state files without the pending merges that a node with --engine none lacks")
 	command.Flags().StringVar(&format.name, "format", formatArchive, "`format`: archive, or data-lake for SEP-54")

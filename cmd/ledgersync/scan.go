@@ -36,7 +36,7 @@ func newScanCommand() *cobra.Command {
 selected checkpoints, for any protocol version, and lists each file that is bad
 or missing. It also checks the pending merges of the state files, as
 stellar-core needs them, and counts those that only a sync can prove exactly.
-URL is an http, https, s3 or file URL, or a directory.
+URL is an http, https, s3, gs or file URL, or a directory.
 
 Without a trusted hash, a clean scan shows only that the archive is
 self-consistent. A trusted hash proves the ledgers up to it.

@@ -57,7 +57,8 @@ Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
 	flags.Uint32Var((*uint32)(&options.To), "to", 0, "last `ledger` to verify (default: the watermark)")
 	flags.StringArrayVar(&options.trustedHashes, "trusted-hash", nil, "`LEDGER:HASH` that proves the ledgers up to it (repeatable)")
 	flags.StringVar(&options.trustedHashesPath, "trusted-hashes", "", "`file` written by stellar-core verify-checkpoints; its hashes within the range are checked")
-	flags.StringVar(&options.backup, "backup", "", "`location` of a backup to check in place of a node: a directory or s3://BUCKET/PREFIX")
+	flags.StringVar(&options.backup, "backup", "",
+		"`location` of a backup to check in place of a node: a directory, or an s3 or gs URL")
 	command.MarkFlagsMutuallyExclusive("backup", "node")
 	flags.BoolVar(&options.isJSON, "json", false, "print the report as JSON")
 	return command

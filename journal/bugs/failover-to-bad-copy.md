@@ -1,4 +1,4 @@
-# Open: a failover to a bad copy discards a good transfer
+# A failover to a bad copy discarded a good transfer
 
 ## Found by
 
@@ -14,12 +14,12 @@ A probe cannot be verified, and a truncated copy looks like one with other compr
 
 ## Fix
 
-None. Probing only mirrors that state the same size would leave a recovered mirror with other compression idle again, which costs more than one repeated transfer.
+The other mirror [races](../transfer-races.md) the transfer, which is cancelled only once the other copy has verified.
 
 ## Test
 
-`mirrors/demoted_bad_mirror_discards_progress.py` is an expected failure.
+`TestBadCopyOfAFastMirrorDiscardsNoProgress` and `mirrors/demoted_bad_mirror_discards_progress.py`.
 
 ## Cost
 
-None.
+The bytes of the bad copy, once.

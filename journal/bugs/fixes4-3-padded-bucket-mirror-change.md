@@ -16,12 +16,11 @@ Only the mirrors of the moment at which the copy passed 32 MiB were asked for th
 
 After each further MiB, the guard asks the mirrors that it has not asked yet, and abandons the copy if its mirror is removed.
 
-Open: a mirror whose file was invalid is not asked again during the download, so its repair has no effect until it is removed and added.
-Asking it for its size was rejected, without a trial: a truncated file would restart the good copy of a large bucket at each fourfold size.
+A mirror whose file was invalid was at first not asked again, since a truncated file would have restarted the good copy. A [race](../transfer-races.md) restarts nothing, so it is asked now.
 
 ## Test
 
-`TestPaddedBucketIsAbandonedAfterAChangeOfMirrors` and `mirrors/padded_bucket_ignores_added_mirror.py`. `mirrors/padded_bucket_ignores_repaired_mirror.py` is an expected failure.
+`TestPaddedBucketIsAbandonedAfterAChangeOfMirrors` and `mirrors/padded_bucket_ignores_added_mirror.py`. `mirrors/padded_bucket_ignores_repaired_mirror.py` has the repair.
 
 ## Cost
 

@@ -22,14 +22,14 @@ After a 404 the mirror is asked again whenever the copy has doubled, and clone s
 
 Whatever the others answer, an unproven copy ends once it exceeds the remaining free space. Later copies are only hashed. The one that has the hash is fetched again, and no copy may then exceed its size.
 
-While no source has a good copy, the padding is still read up to 100 GiB before the halt. A check of the entries or a limit for each level was not built: neither stops ascending, valid entries in a deep bucket,
+[Races](../transfer-races.md) have since replaced the postponement. While no source has a good copy, the padding is read up to `max_bucket_mb` before the halt. A check of the entries or a limit for each level was not built: neither stops ascending, valid entries in a deep bucket,
 which differ from a real one only in their hash.
 
 ## Test
 
 `TestPaddedBucketIsAbandonedForAMirrorThatStatesASmallerFile`, `TestFalseSmallSizeDoesNotExcludeTheGoodCopyOfABucket`.
 `TestPaddedBucketIsAbandonedForAnyGoodSource` and `TestUnprovenBucketTakesAtMostHalfOfTheFreeSpace` fail without the later fix.
-`mirrors/padded_bucket_without_stated_size.py` shows the remainder, as an expected failure.
+`mirrors/padded_bucket_without_stated_size.py` tests that limit.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A fetch abandoned a mirror only once, on an estimate, and spent that while the o
 
 One rule, in `failover.go`, replaces that and the rule for pieces. While a transfer waits for its mirror, its remaining time is compared with the estimate of each other mirror for the whole file.
 One that seems four times faster is asked for the first MiB, and takes over only if the measured rate confirms that. A mirror that still fails thus costs no progress.
-Each failover doubles the time before the next comparison, so a fetch ends even if every mirror is fast only for that MiB.
+Each failover doubles the time before the next comparison, so a fetch ends even if every mirror is fast only for that MiB. [Races](../transfer-races.md) have since replaced this rule.
 
 ## Test
 

@@ -26,7 +26,8 @@ type Clone struct {
 }
 
 func (c *Clone) addFlags(flags *pflag.FlagSet) {
-	flags.StringArrayVar(&c.Sources, "clone-from", c.Sources, "take history from the query `URL` of another node, or from the directory or s3 URL of a backup (repeatable)")
+	flags.StringArrayVar(&c.Sources, "clone-from", c.Sources,
+		"take history from the query `URL` of another node, or from the directory, s3 or gs URL of a backup (repeatable)")
 	flags.StringVar(&c.TokenFile, "clone-token-file", c.TokenFile, "`file` with the bearer token of the --clone-from nodes (default: the password in the URL, or $"+TokenVariable+")")
 	flags.StringVar(&c.ContentDigest, "content-digest", c.ContentDigest, "content digest from an audit report as `LEDGER:HASH`, which proves the cloned meta up to that ledger; later ledgers are replayed")
 	RefuseRepetition(flags.Lookup("content-digest"))

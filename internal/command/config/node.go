@@ -49,7 +49,8 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	if n.Engine == "" {
 		n.Engine = engine.NameReplay
 	}
-	flags.StringArrayVar(&n.Mirrors, MirrorFlag, n.Mirrors, "archive mirror: an http, https, s3 or file `URL` or a path, optionally with #max_concurrency=N&max_mbit_s=N (repeatable)")
+	flags.StringArrayVar(&n.Mirrors, MirrorFlag, n.Mirrors, "archive mirror: an http, https, s3, gs or file `URL` or a path, "+
+		"optionally with #max_concurrency=N&max_mbit_s=N&max_bucket_mb=N (repeatable)")
 	flags.StringArrayVar(&n.MetaSources, MetaSourceFlag, n.MetaSources, "source of ledger meta: the `URL` or path of a SEP-54 data lake, or a Stellar RPC endpoint, with the caps of --mirror, #trusted=true, and #ledgers_per_batch=N&batches_per_partition=N for a lake without a manifest (repeatable)")
 	flags.StringVar(&n.TrustedHashesFile, "trusted-hashes", n.TrustedHashesFile, "`file` of trusted ledger hashes, as written by stellar-core verify-checkpoints")
 	flags.StringArrayVar(&n.TrustedHashes, "trusted-hash", n.TrustedHashes, "trusted ledger hash as `LEDGER:HASH` (repeatable)")

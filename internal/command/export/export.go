@@ -40,7 +40,7 @@ const exportMarker = "\t\n"
 
 // Options configures Run.
 type Options struct {
-	// Directory is a path or an S3 URL.
+	// Directory is a path or an s3 or gs URL.
 	Directory string
 	// Concurrency is the number of files in flight. The default suits the machine.
 	Concurrency int

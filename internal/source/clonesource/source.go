@@ -79,7 +79,7 @@ func Open(location string) (Source, error) {
 		return openNode(location)
 	}
 	switch scheme := objectstore.GetScheme(location); scheme {
-	case "", "file", "s3":
+	case "", "file", "s3", "gs":
 		store, err := objectstore.Open(location)
 		if err != nil {
 			return nil, err
@@ -91,7 +91,8 @@ func Open(location string) (Source, error) {
 		}
 		return NewBackup(store), nil
 	default:
-		return nil, fmt.Errorf("the URL scheme %s is not supported; give the http or https URL of a node, or the directory or s3 URL of a backup", scheme)
+		return nil, fmt.Errorf("the URL scheme %s is not supported; give the http or https URL of a node, "+
+			"or the directory, s3 or gs URL of a backup", scheme)
 	}
 }
 

@@ -62,7 +62,7 @@ func parseLocation(text string) (*location, error) {
 func parseDirectory(path string) (*location, error) {
 	firstElement, _, _ := strings.Cut(path, "/")
 	if path == "" || strings.Contains(firstElement, ":") {
-		return nil, errors.New("expected a directory path or a URL that starts with http://, https://, s3:// or file://")
+		return nil, errors.New("expected a directory path or a URL that starts with http://, https://, s3://, gs:// or file://")
 	}
 	directory, err := filepath.Abs(path)
 	if err != nil {
@@ -72,7 +72,7 @@ func parseDirectory(path string) (*location, error) {
 }
 
 func parseURL(text string) (*location, error) {
-	if objectstore.GetScheme(text) == "s3" {
+	if objectstore.IsBucketURL(text) {
 		bucket, err := objectstore.OpenS3(text)
 		if err != nil {
 			return nil, err
@@ -89,7 +89,7 @@ func parseURL(text string) (*location, error) {
 	case parsed.Scheme == "file":
 		return nil, errors.New("a file URL needs an absolute path, as in file:///srv/archive")
 	case parsed.Scheme != "http" && parsed.Scheme != "https":
-		return nil, errors.New("the scheme is not http, https, s3 or file")
+		return nil, errors.New("the scheme is not http, https, s3, gs or file")
 	case parsed.Hostname() == "":
 		return nil, errors.New("the host is empty")
 	case strings.Contains(parsed.EscapedPath()+parsed.RawQuery+parsed.Fragment, "@"):

@@ -1,5 +1,5 @@
 // Package objectstore reads and writes named objects in a directory or under a
-// prefix of an S3 bucket. No name or error of a store contains credentials.
+// prefix of a bucket in S3 or Google Cloud Storage. No name or error of a store contains credentials.
 package objectstore
 
 import (
@@ -66,10 +66,10 @@ func GetScheme(location string) string {
 	return ""
 }
 
-// Open returns the store at a path, a file URL or an S3 URL (see OpenS3). It does no I/O.
+// Open returns the store at a path, a file URL or an s3 or gs URL (see OpenS3). It does no I/O.
 func Open(location string) (Store, error) {
 	switch scheme := GetScheme(location); scheme {
-	case "s3":
+	case "s3", googleScheme:
 		store, err := OpenS3(location)
 		if err != nil {
 			return nil, err
@@ -88,7 +88,7 @@ func Open(location string) (Store, error) {
 		}
 		return &Directory{Path: path}, nil
 	default:
-		return nil, fmt.Errorf("the URL scheme %s is not supported; give a directory or s3://BUCKET/PREFIX", scheme)
+		return nil, fmt.Errorf("the URL scheme %s is not supported; give a directory, s3://BUCKET/PREFIX or gs://BUCKET/PREFIX", scheme)
 	}
 }
 

@@ -33,7 +33,14 @@ func openStore(t *testing.T, location string) Store {
 func checkContract(t *testing.T, store Store) {
 	ctx, large := t.Context(), make([]byte, 2*partBytes+5)
 	_, _ = rand.Read(large)
-	requireNoError(t, errors.Join(WriteAll(ctx, store, "a/b c/large", large), WriteAll(ctx, store, "a/small", []byte("small")), WriteAll(ctx, store, "ab", nil)))
+	requireNoError(
+		t,
+		errors.Join(
+			WriteAll(ctx, store, "a/b c/large", large),
+			WriteAll(ctx, store, "a/small", []byte("small")),
+			WriteAll(ctx, store, "ab", nil),
+		),
+	)
 	for _, sizeBytes := range []int{3, partBytes + 3} {
 		err := store.Put(ctx, "a/small", func(output io.Writer) error {
 			_, _ = output.Write(large[:sizeBytes])
@@ -56,7 +63,14 @@ func checkContract(t *testing.T, store Store) {
 		t.Fatalf("expected %v, actual %v", expected, listed)
 	}
 	first, second := []byte("first"), []byte("second")
-	requireNoError(t, errors.Join(store.Replace(ctx, "manifest", nil, first), store.Replace(ctx, "manifest", first, second), store.Replace(ctx, "manifest", first, second)))
+	requireNoError(
+		t,
+		errors.Join(
+			store.Replace(ctx, "manifest", nil, first),
+			store.Replace(ctx, "manifest", first, second),
+			store.Replace(ctx, "manifest", first, second),
+		),
+	)
 	for key, previous := range map[string][]byte{"manifest": first, "a/small": nil, "absent": first} {
 		if err := store.Replace(ctx, key, previous, []byte("third")); !errors.Is(err, ErrConflict) {
 			t.Fatalf("replace %s: expected ErrConflict, actual %v", key, err)
@@ -97,16 +111,20 @@ func (f s3Fixture) testContract(t *testing.T) {
 	requireAccess(private, "ab", false)
 	requireAccess(public, "key", true)
 	path := filepath.Join(t.TempDir(), "credentials")
-	requireNoError(t, os.WriteFile(path, []byte("[backup]\naws_access_key_id="+s3test.AccessKey+"\naws_secret_access_key="+s3test.SecretKey), 0o600))
+	requireNoError(
+		t,
+		os.WriteFile(path, []byte("[backup]\naws_access_key_id="+s3test.AccessKey+"\naws_secret_access_key="+s3test.SecretKey), 0o600),
+	)
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
 	requireAccess(private+"&profile=backup", "ab", true)
 }
 
 func TestOpenRefusesALocation(t *testing.T) {
 	for location, expected := range map[string]string{
-		"gs://b/x": "scheme gs", "s3:/b/x": "invalid", "s3://": "invalid", "s3://u:hidden@b/x": "no credentials", "s3://u:hidden/x@b": "no credentials",
+		"az://b/x": "scheme az", "s3:/b/x": "invalid", "s3://": "invalid",
+		"s3://u:hidden@b/x": "no credentials", "s3://u:hidden/x@b": "no credentials",
 		"s3://b?token=hidden": `"token"`, "s3://b?endpoint=http://u:hidden@h": "endpoint", "file://host/x": "absolute path", "": "invalid",
-		"s3://b?anonymous=yes": "true or false", "s3://b?anonymous=true&requester_pays=true": "need credentials",
+		"s3://b?anonymous=yes": "true or false", "s3://b?anonymous=true&requester_pays=true": "needs credentials",
 	} {
 		if _, err := Open(location); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "hidden") {
 			t.Errorf("%q: expected an error with %q, actual %v", location, expected, err)

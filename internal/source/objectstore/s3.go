@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"ledgersync/internal/platform/httpclient"
 )
@@ -37,9 +39,12 @@ const (
 	requesterPaysParameter = "requester_pays"
 )
 
-var bucketName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+var (
+	bucketName  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	projectName = regexp.MustCompile(`^[a-z0-9][a-z0-9.:-]*$`)
+)
 
-// S3 is a Store under a prefix of a bucket.
+// S3 is a Store under a prefix of a bucket, in S3 or in Google Cloud Storage.
 type S3 struct {
 	// RetryTimeout is how long after its first transient failure a request is repeated. Set it before the first request.
 	RetryTimeout time.Duration
@@ -49,63 +54,97 @@ type S3 struct {
 	RetryGate *httpclient.RetryGate
 
 	name, bucket, prefix string
+	isGoogle             bool
 	parameters           url.Values
 	*s3Connection
 }
 
-// OpenS3 returns the store at s3://BUCKET/PREFIX, optionally with the query
-// parameters above. Everything else, credentials
-// included, comes from the AWS SDK's environment variables, files and roles.
-// Without any credentials, requests are anonymous. It does no I/O.
+// IsBucketURL reports whether location has a scheme of OpenS3.
+func IsBucketURL(location string) bool {
+	scheme := GetScheme(location)
+	return scheme == "s3" || scheme == googleScheme
+}
+
+// OpenS3 returns the store at s3://BUCKET/PREFIX or gs://BUCKET/PREFIX, optionally with query parameters. Everything else
+// comes from the environment variables, files and roles that the AWS SDK reads, or from Google's application default
+// credentials. Without any credentials, requests are anonymous. It does no I/O.
 func OpenS3(location string) (*S3, error) {
+	scheme := GetScheme(location)
+	kind, credentialsHint := "S3", "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or use a profile or a role"
+	if scheme == googleScheme {
+		kind, credentialsHint = googleScheme, "set GOOGLE_APPLICATION_CREDENTIALS, or use the machine's service account"
+	}
 	parsed, err := url.Parse(strings.TrimSpace(location))
 	if err == nil && parsed.User != nil || err != nil && strings.Contains(location, "@") {
-		return nil, errors.New("an S3 URL takes no credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or use a profile or a role")
+		return nil, fmt.Errorf("the %s URL takes no credentials; %s", kind, credentialsHint)
 	}
-	if err != nil || parsed.Scheme != "s3" || !bucketName.MatchString(parsed.Host) || parsed.Fragment != "" {
-		return nil, errors.New("the S3 URL is invalid, expected s3://BUCKET/PREFIX, with ?endpoint=URL for another server than AWS")
+	if err != nil || !IsBucketURL(location) || !bucketName.MatchString(parsed.Host) || parsed.Fragment != "" {
+		return nil, fmt.Errorf("the %s URL is invalid, expected %s://BUCKET/PREFIX, with ?endpoint=URL for another server",
+			kind, strings.ToLower(kind))
 	}
 	parameters, err := url.ParseQuery(parsed.RawQuery)
 	if err != nil {
-		return nil, errors.New("the query of the S3 URL is invalid")
+		return nil, fmt.Errorf("the query of the %s URL is invalid", kind)
 	}
-	if err := normalizeParameters(parameters); err != nil {
-		return nil, err
+	if err := normalizeParameters(parameters, scheme); err != nil {
+		return nil, fmt.Errorf("the %s URL %w", kind, err)
 	}
-	store := &S3{bucket: parsed.Host, prefix: strings.Trim(path.Clean("/"+parsed.Path), "/"), parameters: parameters, RetryTimeout: defaultRetryTimeout, s3Connection: new(s3Connection)}
-	name := url.URL{Scheme: "s3", Host: store.bucket, Path: store.prefix, RawQuery: strings.NewReplacer("%3A", ":", "%2F", "/").Replace(parameters.Encode())}
+	store := &S3{
+		bucket: parsed.Host, prefix: strings.Trim(path.Clean("/"+parsed.Path), "/"), parameters: parameters, isGoogle: scheme == googleScheme,
+		RetryTimeout: defaultRetryTimeout, s3Connection: new(s3Connection),
+	}
+	query := strings.NewReplacer("%3A", ":", "%2F", "/").Replace(parameters.Encode())
+	name := url.URL{Scheme: scheme, Host: store.bucket, Path: store.prefix, RawQuery: query}
 	if store.name = name.String(); store.prefix != "" {
 		store.prefix += "/"
 	}
 	return store, nil
 }
 
-// normalizeParameters validates parameters, and removes each switch that is false.
-func normalizeParameters(parameters url.Values) error {
+// normalizeParameters validates parameters, and removes each switch that is false. The error is a predicate of the URL.
+func normalizeParameters(parameters url.Values, scheme string) error {
+	known := []string{endpointParameter, regionParameter, profileParameter, anonymousParameter, requesterPaysParameter}
+	if scheme == googleScheme {
+		known = []string{endpointParameter, anonymousParameter, userProjectParameter}
+	}
 	for key := range parameters {
+		if !slices.Contains(known, key) {
+			return fmt.Errorf("has the parameter %.40q, expected %s or %s; other options follow a #",
+				key, strings.Join(known[:len(known)-1], ", "), known[len(known)-1])
+		}
 		switch value := parameters.Get(key); key {
-		case regionParameter, profileParameter:
 		case endpointParameter:
-			endpoint, err := url.Parse(value)
-			if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil || endpoint.RawQuery != "" {
-				return errors.New("the endpoint of the S3 URL is invalid, expected http://HOST:PORT or https://HOST without credentials")
+			if !isValidEndpoint(value) {
+				return errors.New("has an invalid endpoint, expected http://HOST:PORT or https://HOST without credentials")
+			}
+		case userProjectParameter:
+			if !projectName.MatchString(value) {
+				return fmt.Errorf("has %s=%.40q, expected the ID or number of a project", key, value)
 			}
 		case anonymousParameter, requesterPaysParameter:
 			isSet, err := strconv.ParseBool(value)
 			if err != nil {
-				return fmt.Errorf("the S3 URL has %s=%.20q, expected true or false", key, value)
+				return fmt.Errorf("has %s=%.20q, expected true or false", key, value)
 			}
 			if parameters[key] = []string{"true"}; !isSet {
 				delete(parameters, key)
 			}
-		default:
-			return fmt.Errorf("the S3 URL has the parameter %.40q, expected endpoint, region, profile, anonymous or requester_pays; other options follow a #", key)
 		}
 	}
-	if parameters.Has(anonymousParameter) && (parameters.Has(profileParameter) || parameters.Has(requesterPaysParameter)) {
-		return errors.New("the S3 URL has anonymous=true, but profile and requester_pays=true need credentials")
+	for _, key := range []string{profileParameter, requesterPaysParameter, userProjectParameter} {
+		if parameters.Has(anonymousParameter) && parameters.Has(key) {
+			return fmt.Errorf("has anonymous=true, but %s needs credentials", key)
+		}
 	}
 	return nil
+}
+
+func isValidEndpoint(text string) bool {
+	endpoint, err := url.Parse(text)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return false
+	}
+	return endpoint.Host != "" && endpoint.User == nil && endpoint.RawQuery == ""
 }
 
 func (s *S3) String() string { return s.name }
@@ -153,27 +192,25 @@ func (s *S3) Replace(ctx context.Context, key string, previous, content []byte) 
 		return err
 	}
 	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)}
+	var current *s3.GetObjectOutput // nil if the object is absent
 	compare := func() (isWritten bool, err error) {
-		current, err := clients.upload.GetObject(ctx, &s3.GetObjectInput{Bucket: input.Bucket, Key: input.Key})
+		current, err = clients.upload.GetObject(ctx, &s3.GetObjectInput{Bucket: input.Bucket, Key: input.Key})
 		if getErrorCode(err) == "NoSuchKey" {
-			input.IfNoneMatch = aws.String("*")
 			return compareContent(nil, previous, content)
 		} else if err != nil {
 			return false, err
 		}
-		input.IfMatch = current.ETag
 		return compareContent(current.Body, previous, content)
 	}
-	put := func() error {
+	put := func(options ...func(*s3.Options)) error {
 		input.Body = bytes.NewReader(content)
-		_, err := clients.upload.PutObject(ctx, input)
+		_, err := clients.upload.PutObject(ctx, input, options...)
 		return err
 	}
 	isWritten, err := compare()
 	if err == nil && !isWritten {
-		switch err = put(); getErrorCode(err) {
+		switch err = put(s.requireVersion(current)); getErrorCode(err) {
 		case "NotImplemented":
-			input.IfMatch, input.IfNoneMatch = nil, nil
 			err = put()
 		case "PreconditionFailed", "ConditionalRequestConflict", "NoSuchKey":
 			// The other writer may be an earlier attempt of this call whose reply was lost.
@@ -186,6 +223,20 @@ func (s *S3) Replace(ctx context.Context, key string, previous, content []byte) 
 		return s.describeError("replace", key, err)
 	}
 	return nil
+}
+
+// requireVersion returns the option of a write that succeeds only on the version current, or on an absent object if that is nil.
+func (s *S3) requireVersion(current *s3.GetObjectOutput) func(*s3.Options) {
+	switch {
+	case s.isGoogle:
+		return requireGeneration(current)
+	case current == nil:
+		return s3.WithAPIOptions(smithyhttp.SetHeaderValue("If-None-Match", "*"))
+	case current.ETag == nil:
+		return func(*s3.Options) {}
+	default:
+		return s3.WithAPIOptions(smithyhttp.SetHeaderValue("If-Match", *current.ETag))
+	}
 }
 
 var errUploadEnded = errors.New("the upload has ended")
@@ -231,7 +282,8 @@ func (s *S3) Delete(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := clients.upload.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)}); err != nil {
+	_, err = clients.upload.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
+	if err != nil && getErrorCode(err) != "NoSuchKey" { // Google reports an absent object.
 		return s.describeError("delete", key, err)
 	}
 	return nil

@@ -60,23 +60,26 @@ func (s *S3) getClients(ctx context.Context) (*s3Clients, error) {
 		defer cancel()
 		clients, err := s.createClients(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("connect to %s: %w", s, describeReply(err))
+			return nil, fmt.Errorf("connect to %s: %w", s, s.describeReply(err))
 		}
 		s.clients = clients
 	}
 	return s.clients, nil
 }
 
-// loadSettings reads the SDK's environment variables and files.
-func (s *S3) loadSettings(ctx context.Context) (aws.Config, error) {
-	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+func newHTTPClient() *awshttp.BuildableClient {
+	return awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 		template := httpclient.NewTransport()
 		transport.DialContext = template.DialContext
 		transport.Protocols, transport.DisableCompression = template.Protocols, true
 		transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = 0, template.MaxIdleConnsPerHost, 0
 	})
+}
+
+// loadSettings reads the SDK's environment variables and files.
+func (s *S3) loadSettings(ctx context.Context) (aws.Config, error) {
 	options := []func(*config.LoadOptions) error{
-		config.WithHTTPClient(httpClient), config.WithLogger(logging.Nop{}),
+		config.WithHTTPClient(newHTTPClient()), config.WithLogger(logging.Nop{}),
 		config.WithSharedConfigProfile(s.parameters.Get(profileParameter)), config.WithRegion(s.parameters.Get(regionParameter)),
 	}
 	if s.parameters.Has(anonymousParameter) {
@@ -86,15 +89,20 @@ func (s *S3) loadSettings(ctx context.Context) (aws.Config, error) {
 }
 
 func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
-	settings, err := s.loadSettings(ctx)
-	if err != nil {
+	var session *googleSession
+	var settings aws.Config
+	var err error
+	if s.isGoogle {
+		session, settings = newGoogleSession(ctx, s.parameters)
+	} else if settings, err = s.loadSettings(ctx); err != nil {
 		return nil, err
 	}
 	// Many compatible servers reject the newer checksums. Uploads have Content-MD5, and all content has hashes of its own.
 	settings.RequestChecksumCalculation, settings.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
 	settings.Region = cmp.Or(settings.Region, defaultRegion)
 	clients, policy := new(s3Clients), &retryPolicy{timeout: s.RetryTimeout, gate: s.RetryGate, region: settings.Region, loadSettings: s.loadSettings}
-	if !s.parameters.Has(anonymousParameter) {
+	policy.google = session
+	if !s.isGoogle && !s.parameters.Has(anonymousParameter) {
 		switch _, err := settings.Credentials.Retrieve(ctx); {
 		case err == nil:
 			policy.provider, settings.Credentials = settings.Credentials, policy
@@ -110,7 +118,10 @@ func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
 			options.BaseEndpoint = &endpoint
 		}
 		options.UsePathStyle = options.BaseEndpoint != nil
-		if options.APIOptions = append(options.APIOptions, addContentMD5); s.parameters.Has(requesterPaysParameter) {
+		options.APIOptions = append(options.APIOptions, addContentMD5, func(stack *middleware.Stack) error {
+			return adaptRequests(stack, session)
+		})
+		if s.parameters.Has(requesterPaysParameter) {
 			options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Request-Payer", "requester"))
 		}
 	})

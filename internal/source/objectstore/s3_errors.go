@@ -15,7 +15,10 @@ const anonymousHint = "if the bucket is public, add " + anonymousParameter + "=t
 // errorHints holds the usual remedy by error code.
 var errorHints = map[string]string{
 	"InvalidAccessKeyId": anonymousHint, "SignatureDoesNotMatch": anonymousHint, "InvalidToken": anonymousHint, "ExpiredToken": anonymousHint,
-	"AccessDenied": "check the permissions, s3:ListBucket included, or whether the URL needs " + anonymousParameter + "=true or " + requesterPaysParameter + "=true",
+	"AuthenticationRequired": "check Google's default credentials; " + anonymousHint,
+	"UserProjectMissing":     "add " + userProjectParameter + "=ID, the project that pays for the requests, to its gs URL",
+	"AccessDenied": "check the permissions, s3:ListBucket included, or whether the URL needs " +
+		anonymousParameter + "=true or " + requesterPaysParameter + "=true",
 }
 
 // ReplyError is an error reply of an S3 server. It omits the reply's message, which may quote the access key.
@@ -23,11 +26,16 @@ type ReplyError struct {
 	// Response has no body.
 	Response *http.Response
 	Code     string
+	isGoogle bool
 }
 
 func (e *ReplyError) Error() string {
 	text := fmt.Sprintf("HTTP status %d, S3 error %.80q", e.Response.StatusCode, e.Code)
-	if hint := errorHints[e.Code]; hint != "" {
+	hint := errorHints[e.Code]
+	if e.isGoogle && e.Code == "AccessDenied" {
+		hint = "check Google's default credentials and their permissions, storage.objects.list included"
+	}
+	if hint != "" {
 		text += "; " + hint
 	}
 	return text
@@ -53,13 +61,13 @@ func getErrorCode(err error) string {
 }
 
 // describeReply replaces an error of the SDK that has an error reply with a *ReplyError.
-func describeReply(err error) error {
+func (s *S3) describeReply(err error) error {
 	if response, code := getResponse(err), getErrorCode(err); response != nil && (code != "" || response.StatusCode >= http.StatusMultipleChoices) {
-		return &ReplyError{Response: response.Response, Code: code}
+		return &ReplyError{Response: response.Response, Code: code, isGoogle: s.isGoogle}
 	}
 	return err
 }
 
 func (s *S3) describeError(operation, key string, err error) error {
-	return fmt.Errorf("%s %s in %s: %w", operation, key, s, describeReply(err))
+	return fmt.Errorf("%s %s in %s: %w", operation, key, s, s.describeReply(err))
 }

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"ledgersync/internal/platform/httpclient"
@@ -78,19 +76,10 @@ func (s *S3) SendRequest(ctx context.Context, key string, header http.Header) (*
 	if err != nil {
 		return nil, err
 	}
-	// The headers follow the signature, because proxies rewrite Accept-Encoding.
-	addHeaders := middleware.FinalizeMiddlewareFunc("AddHeaders",
-		func(ctx context.Context, input middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
-			maps.Copy(input.Request.(*smithyhttp.Request).Header, header)
-			return next.HandleFinalize(ctx, input)
-		})
-	output, err := clients.api.GetObject(withoutRetries(ctx), &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)},
-		s3.WithAPIOptions(func(stack *middleware.Stack) error {
-			_, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
-			return errors.Join(err, stack.Finalize.Add(addHeaders, middleware.After))
-		}))
+	ctx = context.WithValue(withoutRetries(ctx), extraHeaderKey{}, header)
+	output, err := clients.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
 	if err != nil {
-		return nil, describeReply(err)
+		return nil, s.describeReply(err)
 	}
 	reply := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Response
 	reply.Body = output.Body

@@ -41,6 +41,7 @@ type retryPolicy struct {
 	timeout      time.Duration
 	gate         *httpclient.RetryGate
 	loadSettings func(context.Context) (aws.Config, error)
+	google       *googleSession // nil for an s3 URL
 
 	mutex      sync.Mutex
 	region     string
@@ -177,6 +178,9 @@ func (p *retryPolicy) Retrieve(ctx context.Context) (aws.Credentials, error) {
 // correctCredentials loads the credentials again after the server has rejected them, and reports whether they
 // have changed. Those in a file state no expiry, and another program may replace them.
 func (p *retryPolicy) correctCredentials(ctx context.Context, state *requestState, err error) bool {
+	if p.google != nil {
+		return p.google.correctCredentials(err)
+	}
 	rejected := state.credentials
 	if !rejected.HasKeys() || !slices.Contains(credentialErrorCodes, getErrorCode(err)) {
 		return false

@@ -1,0 +1,39 @@
+# Races between transfers
+
+## Problem
+
+A failover cancelled the running transfer on the word of a probe that nothing could verify. One rule handled slow mirrors and another padded buckets, each with its own restarts and its own memory of earlier
+failures. Three bugs stayed open, and each was a case that a rule could not tell from its opposite: [a fast mirror with a bad copy](bugs/failover-to-bad-copy.md),
+[a repaired mirror beside a padded bucket](bugs/fixes4-3-padded-bucket-mirror-change.md), and [a padded bucket without any good copy](bugs/m-z-4-padded-bucket.md).
+
+## Design
+
+The consumer takes one stream, so the second transfer, the rival, verifies its copy by itself and keeps the compressed bytes in an unlinked file. A wrong guess now costs the rival's bytes, and never the
+primary's progress. The guesses can therefore be simple: another mirror is estimated four times sooner, or states under an eighth of the bucket's size so far. One rule cancels a rival, whatever started it: its rate projects a
+later end. A copy without a stated size is projected to last as long again, so an endless one loses to any good copy in time.
+
+| Option | Why not |
+|---|---|
+| Two consumers at once | Every callback of `Fetch` would have to be reentrant, and a bucket would take its disk space twice |
+| Only hash the rival, and fetch the winner again | Doubles the winner's bytes. It remains as the fallback for a full or failing disk |
+| Keep the rival in memory | A bucket has gigabytes |
+| Pause a suspect primary while the rival runs | A false small size would stall a good transfer |
+
+No hash covers a bucket's size, so the last case needs a limit. `max_bucket_mb` is an option of a mirror, since those reach every pool and `mirror add` changes them. Its default of 32 GiB is over twice the largest
+bucket in `docs/sizing.md`, which is a projection.
+
+## What a race does not cover
+
+- A mirror that is not demoted, and whose bad copy has the right size, supplies pieces of the primary. The failed hash then restarts the bucket, whole, and that mirror serves no more pieces.
+- A rival of a transactions or results file is checked only by its gzip checksum, and one of meta by its length. A well-formed wrong copy restarts that file once, and its mirror's answer is then definite.
+
+## Tests
+
+| Earlier test | Its fault | Now |
+|---|---|---|
+| `TestPaddedBucketIsNotReadAgainWhileASmallerCopyMayArrive` | Two mirrors pad; the good one fails a size request and a download | `TestPaddedBucketIsAbandonedAlthoughTheSmallerCopyFailsAtFirst`, with the same assertions. The good mirror no longer waits until both padded copies were abandoned, which a race never does before it has a good copy |
+| `TestMirrorThatWasDemotedByAnOutageRelievesASlowOne` | A fast mirror is demoted, and a slow one has the bucket | The same test. It expects 2 MiB from the fast mirror, not 2 pieces, and now also at most half of the file from the slow one |
+| `mirrors/padded_bucket_without_stated_size.py` | The only mirror pads | The same script, with `max_bucket_mb=128`. It was an expected failure, and no default can refuse 256 MiB |
+| The other tests of `failover_test.go` and `bucket_guard_test.go` | | Unchanged, in `slow_mirror_test.go` and `padding_test.go` |
+
+`race_test.go` adds bad copies of a fast mirror, a failing primary, a failing disk, repaired files, the limit, and the bound of two transfers.
