@@ -43,8 +43,10 @@ func RemoveLostMembers(ctx context.Context, credentials *transport.Credentials, 
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRemovalPending, err)
 	}
-	if slices.Contains(names, status.Leader) {
-		return fmt.Errorf("%s is leading, so it is not lost; stop it to remove it", status.Leader)
+	for _, coordinator := range status.Coordinators {
+		if coordinator.Connected && slices.Contains(names, coordinator.Name) {
+			return fmt.Errorf("%s is connected, so it is not lost; stop it to remove it", coordinator.Name)
+		}
 	}
 	for _, store := range status.Stores {
 		if store.Waiting || !slices.Contains(names, store.Name) {
@@ -85,7 +87,7 @@ func waitForStatus(ctx context.Context, leader *transport.LeaderClient) (*protoc
 }
 
 // DeclareLost tells every coordinator, since any may lead the cold start, that a member is lost.
-// It returns the reply of a coordinator with a quorum, or else any refusal, or else any reply.
+// It returns the reply of a coordinator with a quorum, or else any reply, or else any refusal.
 func DeclareLost(
 	ctx context.Context, credentials *transport.Credentials, addresses []string, request protocol.RemoveLostRequest,
 ) (*protocol.RemoveLostReply, error) {
@@ -109,16 +111,14 @@ func DeclareLost(
 			accepted = reply
 		}
 	}
-	if accepted != nil && accepted.HasQuorum {
+	// One coordinator suffices for the cold start, after which another refuses a request that arrives late.
+	if accepted != nil {
 		return accepted, nil
 	}
 	if refusal, isRefused := errors.AsType[*transport.RefusedError](errors.Join(errs...)); isRefused {
 		return nil, refusal
 	}
-	if accepted == nil {
-		return nil, fmt.Errorf("no coordinator among %v answers; start one: %w", addresses, errs[0])
-	}
-	return accepted, nil
+	return nil, fmt.Errorf("no coordinator among %v answers; start one: %w", addresses, errs[0])
 }
 
 func administer(ctx context.Context, leader *transport.LeaderClient, request *protocol.AdminRequest) (*protocol.AdminReply, error) {
