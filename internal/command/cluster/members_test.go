@@ -37,7 +37,7 @@ func removeAtStubs(t *bubble.T, name string, status *protocol.Status, answers ..
 		}
 		listener := t.Listen()
 		addresses = append(addresses, listener.Addr().String())
-		go transport.Serve(t.Context(), listener, credentials, mux)
+		go func() { _ = transport.Serve(t.Context(), listener, credentials, mux) }()
 	}
 	return RemoveLostMembers(t.Context(), credentials.WithDialer(t.Dial), addresses, []string{name}, false)
 }
