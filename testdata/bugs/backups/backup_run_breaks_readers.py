@@ -16,10 +16,12 @@ def check_behavior() -> bool:
 
     def run_reader(prefix: str, *arguments: object) -> int | None:
         short_key, is_first_request = sorted(key for key in s3.objects if key.startswith(f"{prefix}/segments/"))[-2], threading.Lock()
+        is_extended = threading.Event()
 
         def extend_backup(request: Handler) -> None:
             if request.key == short_key and is_first_request.acquire(blocking=False):
                 run_backup(prefix)
+                is_extended.set()
 
         if HAS_TRIGGER:
             s3.hook = extend_backup
@@ -27,6 +29,7 @@ def check_behavior() -> bool:
             run_backup(prefix)
         exit_code, output = run_command(*arguments, *trust_flags, timeout_seconds=40)
         log(f"{arguments[0]} exits {exit_code}:", get_last_lines(output))
+        require(not HAS_TRIGGER or is_extended.wait(90), "the second run ends")  # A hedged request can let the reader end first.
         run_checked("verify", "--backup", s3.get_url(prefix), "--to", 1280)
         return exit_code
 
