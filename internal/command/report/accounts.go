@@ -47,8 +47,9 @@ var (
 	secretPattern = regexp.MustCompile(`\bS[A-D][A-Z2-7]{50}`)
 	// addressPattern matches an address or a key, also a mistyped or truncated one, but no column title or hash.
 	addressPattern = regexp.MustCompile(`(?i:[GMS][A-D][[:alnum:]]{30,})|[A-Z2-7]{50,}|\bG[A-D][A-Z2-7]{14,}`)
-	// accountPrefixPattern matches text that starts like an account, such as GABC or GA…XYZ.
-	accountPrefixPattern = regexp.MustCompile(`^\W*(G[A-D][A-Z2-7]{2}|(?i:[GM]([A-D][A-Z2-7]*)? ?(…|\.\.|\*)))`)
+	// accountPrefixPattern matches text that starts like an account, such as GABC, GA…XYZ, MA7QYN or gabc2defgh.
+	accountPrefixPattern = regexp.MustCompile(
+		`^\W*(G[A-D][A-Z2-7]{2}|(?i:[GMC]([A-D][A-Z2-7]*)? ?(…|\.\.|\*))|[MC][A-D][A-Z]*[2-7][A-Z]|g[a-d][a-z2-7]{8,}$)`)
 	// accountTitlePattern matches the usual titles of a column of accounts.
 	accountTitlePattern = regexp.MustCompile(`(?i)^#?([ _-]?(stellar|xlm|customer|user|account|address|wallet|public|key|id)(e?s)?)+$`)
 )
@@ -75,12 +76,9 @@ func ParseAccounts(content []byte, column string, warn func(message string)) ([]
 	var header row
 	var hasTitle bool
 	if start > 0 {
-		headerIndex := findHeader(rows[:start], column, len(rows[start].fields))
-		for _, title := range rows[:headerIndex] {
-			firstIndex := slices.IndexFunc(title.fields, func(field string) bool { return field != "" })
-			if err := title.checkTitle(firstIndex); err != nil {
-				return nil, err
-			}
+		headerIndex := findHeader(rows[:start], rows[start], column)
+		if err := checkTitles(rows[:headerIndex]); err != nil {
+			return nil, err
 		}
 		hasTitle = headerIndex > 0
 		header, rows = rows[headerIndex], rows[headerIndex+1:]
@@ -93,10 +91,8 @@ func ParseAccounts(content []byte, column string, warn func(message string)) ([]
 		return nil, err
 	}
 	if start > 0 && !isAccountTitle(header.fields[index], column) {
-		if err := header.checkTitle(index); err != nil {
-			return nil, err
-		}
-		if hasTitle && index == 0 { // The title may be the header itself, of a first row that lacks its account.
+		// With hasTitle, the title may be the header itself, of a first row that lacks its account.
+		if title := header.fields[index]; title == "" || mayReplaceAccount(title) || hasTitle && index == 0 {
 			return nil, header.newTitleError(index)
 		}
 		warn(fmt.Sprintf("line %d is skipped as a header, with the title %.40q", header.line, header.fields[index]))
@@ -167,16 +163,26 @@ func isAccountTitle(title, column string) bool {
 	return accountTitlePattern.MatchString(title) || title != "" && strings.EqualFold(title, column)
 }
 
-// findHeader returns the index of the header among rows, which precede the first row with an address. That row has fieldCount fields.
+// findHeader returns the index of the header among rows, which precede first, the first row with an address.
 // Any row between the two lacks its account, so an earlier header leads to an error, where a later one would drop a row.
-func findHeader(rows []row, column string, fieldCount int) int {
+func findHeader(rows []row, first row, column string) int {
+	fieldCount, accountIndex := len(first.fields), slices.IndexFunc(first.fields, isAddress)
+	// A title has text in its first field only, or is not as wide as the table.
+	isTableRow := func(current row) bool {
+		return len(current.fields) == fieldCount && strings.Join(current.fields[1:], "") != ""
+	}
+	namesAccounts := func(current row) bool {
+		return isTableRow(current) && isAccountTitle(current.fields[accountIndex], column)
+	}
+	if index := slices.IndexFunc(rows, namesAccounts); index >= 0 {
+		return index
+	}
 	hasAccountTitle := func(current row) bool {
 		return slices.ContainsFunc(current.fields, func(title string) bool { return isAccountTitle(title, column) })
 	}
 	lastNamed := 0
 	for index, current := range rows {
-		// A title has text in its first field only, or is not as wide as the table.
-		if len(current.fields) == fieldCount && strings.Join(current.fields[1:], "") != "" {
+		if isTableRow(current) {
 			return index
 		}
 		if hasAccountTitle(current) {
@@ -186,14 +192,19 @@ func findHeader(rows []row, column string, fieldCount int) int {
 	return lastNamed
 }
 
-// checkTitle returns an error if the field at index, in a header or above it, may be meant as an account.
-func (r row) checkTitle(index int) error {
-	title := r.fields[index]
-	isSpreadsheetError := strings.HasPrefix(title, "#") && !strings.HasPrefix(title, "# ")
-	if accountPrefixPattern.MatchString(title) || isSpreadsheetError || title == "" {
-		return r.newTitleError(index)
+// checkTitles returns an error if a field of the rows above the header may be meant as an account.
+func checkTitles(titles []row) error {
+	for _, title := range titles {
+		if index := slices.IndexFunc(title.fields, mayReplaceAccount); index >= 0 {
+			return fmt.Errorf("line %d, column %d: %w; if the line is a title, remove it", title.line, index+1, CheckAccount(title.fields[index]))
+		}
 	}
 	return nil
+}
+
+// mayReplaceAccount reports whether field starts like an account, or is a spreadsheet's error value such as #N/A.
+func mayReplaceAccount(field string) bool {
+	return accountPrefixPattern.MatchString(field) || strings.HasPrefix(field, "#") && !strings.HasPrefix(field, "# ")
 }
 
 func (r row) newTitleError(index int) error {

@@ -25,6 +25,8 @@ func TestParseAccountsReadsEveryAccount(t *testing.T) {
 			"# exported in May\n$1\n$2", "#1001,$1\n#1002,$2", "id,account\n1001,$1\n#1002,$2", "Customers, 2024;\n\nname;account\nA;$1\nB;$2",
 			"#account,name\n$1,A\n$2,B", "Customers,\nAccount ID,name\n$1,A\n$2,B", "#name,account\nA,$1\nB,$2", "Report 2024\n\naccount\n$1\n$2",
 			"Customer accounts\naccount\n$1\n$2", "Exported on May 1, 2024\nid,name,account\n1,A,$1\n,,\n2,B,$2", "GBP,account\n1,$1\n2,$2",
+			"Report,2024\nname,account\nA,$1\nB,$2", "Exported on,2024-01-01,\nname,account,note\nA,$1,\nB,$2,",
+			"Exported on,2024-01-01\naccount,name\n$1,A\n$2,B", "Customers,2024\nname,account\nA,$1\nB,$2", "GBP\naccount\n$1\n$2",
 			"name,account\na\tb,$1\n&lt;,$2", "account,asset\n$1,USDC:$3\n$2,XLM", "account,hash\n$1," + strings.Repeat("ab", 32) + "\n$2,",
 		},
 		"Account": {
@@ -79,8 +81,13 @@ func TestParseAccountsRefusesWhatItWouldDrop(t *testing.T) {
 }
 
 func TestAbbreviatedAccountIsNeverATitle(t *testing.T) {
-	for _, account := range []string{"GABC…WXYZ", "GA5Z...KZVN", "GAAZI4TCR3", "GB…XYZ", "G...WXYZ", "gaaz...cwn7", "MA7Q…AJLK", "'GDUK****"} {
-		for _, template := range []string{"%s\n$1", "%s,A\n$1,B", "A;%s\nB;$1", "%s\naccount\n$1", "%s\naccount,name\n$1,B"} {
+	for _, account := range []string{
+		"GABC…WXYZ", "GA5Z...KZVN", "GAAZI4TCR3", "GB…XYZ", "G...WXYZ", "gaaz...cwn7", "MA7Q…AJLK", "'GDUK****",
+		"gcwqezqawl", "MA7QYN", "CA3D…GAXE",
+	} {
+		for _, template := range []string{
+			"%s\n$1", "%s,A\n$1,B", "A;%s\nB;$1", "%s\naccount\n$1", "%s\naccount,name\n$1,B", "A,%s,x\nname,account\nB,$1",
+		} {
 			content := strings.Replace(template, "%s", account, 1)
 			if actual, err := parseTemplate(content, ""); err == nil || !strings.Contains(err.Error(), "line 1") {
 				t.Errorf("%q: expected an error that names line 1, actual %q, error %v", content, actual, err)
