@@ -45,7 +45,7 @@ statement. It needs no network access.`,
 				fmt.Fprintf(command.OutOrStdout(), "Verified %d stored segment copies of ledgers %s.\n\n", verified.CopiesChecked, verified.Range)
 				return report.WriteSampleStatement(ctx, client, &statement)
 			}
-			if err := runScenario(command, options, keepDirectory, ""); err != nil {
+			if err := runScenario(command, options, keepDirectory, nil); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintf(command.OutOrStdout(), "\n%s", &statement)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -112,5 +113,18 @@ func TestOutputIsAppendedToADescriptorInAppendMode(t *testing.T) {
 	segmenttest.RequireNoError(t, writeOutputText(fmt.Sprint("/dev/fd/", file.Fd()), "rows", nil))
 	if actual := readTextFile(t, path); actual != "previous\nrows" {
 		t.Errorf("expected the rows after the previous content, actual %q", actual)
+	}
+}
+
+func TestUnusableReportOfASimulationIsRefusedBeforeTheWork(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	for _, arguments := range [][]string{
+		{"run", "--scenario", writeTestFile(t, "scenario.json", `{"chain": {"ledgers": 63}}`)},
+		{"check", "--chain", directory, "--node", "http://127.0.0.1:1"},
+		{"bench", "--chain", directory, "--node", "http://127.0.0.1:1"},
+	} {
+		startCommand(t, slices.Concat([]string{"sim"}, arguments, []string{"--report", directory})...).
+			requireExit(t, exitUsage, "--report", "is a directory")
 	}
 }

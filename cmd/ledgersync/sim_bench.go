@@ -41,6 +41,10 @@ Exit codes: 0 every request was answered correctly, 1 not, 2 usage.`,
 		Example: "  ledgersync sim bench --chain chain --node http://127.0.0.1:8000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			reportOutput, err := prepareReport(command, reportPath)
+			if err != nil {
+				return err
+			}
 			if err := prepareBenchmark(&options, chainDirectory, mixName); err != nil {
 				return err
 			}
@@ -50,7 +54,8 @@ Exit codes: 0 every request was answered correctly, 1 not, 2 usage.`,
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(writeBenchmarkTable(command.OutOrStdout(), report), writeReport(reportPath, report)); err != nil || len(report.Violations) == 0 {
+			err = errors.Join(writeBenchmarkTable(command.OutOrStdout(), report), writeReport(reportOutput, report))
+			if err != nil || len(report.Violations) == 0 {
 				return err
 			}
 			return fmt.Errorf("%d violations", len(report.Violations))

@@ -43,6 +43,10 @@ then checks the history and the final data against the chain. Start it before th
 			} else if startSeconds > 0 {
 				options.Start = time.UnixMilli(int64(startSeconds * 1000))
 			}
+			reportOutput, err := prepareReport(command, reportPath)
+			if err != nil {
+				return err
+			}
 			output := command.OutOrStdout()
 			options.Output, options.Diagnostics = output, command.ErrOrStderr()
 			report, err := runner.Observe(command.Context(), options)
@@ -55,7 +59,7 @@ then checks the history and the final data against the chain. Start it before th
 			for _, violation := range report.Violations {
 				fmt.Fprintf(output, "VIOLATION %s: %s\n", violation.Kind, statustext.Sanitize(violation.Message))
 			}
-			if err := writeReport(reportPath, report); err != nil || len(report.Violations) == 0 {
+			if err := writeReport(reportOutput, report); err != nil || len(report.Violations) == 0 {
 				return err
 			}
 			return fmt.Errorf("%d violations", len(report.Violations))

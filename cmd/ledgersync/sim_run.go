@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -78,13 +79,17 @@ func runSimRun(command *cobra.Command, options *simRunOptions) error {
 		options.CompareWithCleanRun = description.Chain.Ledgers <= maxCleanRunLedgers && !options.SkipDataCheck
 	}
 	options.Scenario = description
-	// An unwritable report is found before the run, and a stale one cannot outlive it.
-	if options.reportPath != "" {
-		if err := os.WriteFile(options.reportPath, nil, 0o644); err != nil {
-			return newUsageError("--report: %w", err)
+	output, err := prepareReport(command, options.reportPath)
+	if err != nil {
+		return err
+	}
+	// A stale report must not outlive the run.
+	if info, err := os.Stat(options.reportPath); err == nil && info.Mode().IsRegular() {
+		if err := output(func(io.Writer) error { return nil }); err != nil {
+			return err
 		}
 	}
-	return runScenario(command, options.Options, options.keepDirectory, options.reportPath)
+	return runScenario(command, options.Options, options.keepDirectory, output)
 }
 
 func (o *simRunOptions) applyOverrides(description *scenario.Scenario) error {
@@ -113,7 +118,7 @@ func (o *simRunOptions) applyOverrides(description *scenario.Scenario) error {
 }
 
 // runScenario runs a scenario in keepDirectory, or else in a temporary directory, and prints the report.
-func runScenario(command *cobra.Command, options runner.Options, keepDirectory, reportPath string) (err error) {
+func runScenario(command *cobra.Command, options runner.Options, keepDirectory string, reportOutput outputFunc) (err error) {
 	options.Diagnostics, options.Environment = command.ErrOrStderr(), listLogVariables(command)
 	if options.WorkDirectory = keepDirectory; keepDirectory == "" {
 		if options.WorkDirectory, err = os.MkdirTemp("", "ledgersync-sim-"); err != nil {
@@ -132,7 +137,7 @@ func runScenario(command *cobra.Command, options runner.Options, keepDirectory, 
 	} else if err != nil {
 		return err
 	}
-	if err := errors.Join(writeReport(reportPath, report), report.WriteText(command.OutOrStdout())); err != nil {
+	if err := errors.Join(writeReport(reportOutput, report), report.WriteText(command.OutOrStdout())); err != nil {
 		return err
 	}
 	if hasViolations {
@@ -141,14 +146,18 @@ func runScenario(command *cobra.Command, options runner.Options, keepDirectory, 
 	return nil
 }
 
-// writeReport writes report as JSON, unless path is empty.
-func writeReport(path string, report any) error {
+// prepareReport is prepareOutput for --report. It returns nil if path is empty.
+func prepareReport(command *cobra.Command, path string) (outputFunc, error) {
 	if path == "" {
+		return nil, nil
+	}
+	return prepareOutput(command, "--report", path)
+}
+
+// writeReport writes report as JSON, unless output is nil.
+func writeReport(output outputFunc, report any) error {
+	if output == nil {
 		return nil
 	}
-	content, err := jsonreply.MarshalIndented(report)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(content, '\n'), 0o644)
+	return output(func(file io.Writer) error { return jsonreply.WriteIndented(file, report) })
 }
