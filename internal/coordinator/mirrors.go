@@ -100,6 +100,10 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 		total.updateCondition(&last, &stats)
 		newCount := min(uint64(len(stats.RejectedFiles)), stats.RejectedCount-last.RejectedCount)
 		for _, file := range stats.RejectedFiles[len(stats.RejectedFiles)-int(newCount):] {
+			// Each process that needs a file reports it.
+			if slices.ContainsFunc(total.RejectedFiles, func(listed protocol.RejectedFile) bool { return listed.Path == file.Path }) {
+				total.RejectedCount--
+			}
 			if !slices.Contains(total.RejectedFiles, file) {
 				total.RejectedFiles = append(total.RejectedFiles[max(0, len(total.RejectedFiles)+1-maxListedFiles):], file)
 			}
