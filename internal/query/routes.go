@@ -3,11 +3,13 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -29,7 +31,11 @@ var strictJSONOptions = json.JoinOptions(
 
 // decodeStrictJSON decodes the parameters in a request body. It refuses an unknown or repeated member at any depth.
 func decodeStrictJSON(content []byte, parameters any) error {
-	return json.Unmarshal(content, parameters, strictJSONOptions)
+	err := json.Unmarshal(content, parameters, strictJSONOptions)
+	if failure, ok := errors.AsType[*json.SemanticError](err); ok && errors.Is(err, json.ErrUnknownName) {
+		return fmt.Errorf("member %q is unknown", strings.TrimPrefix(string(failure.JSONPointer), "/"))
+	}
+	return err
 }
 
 // handle adds a route that takes the query parameters in names, which serve finds in request.Form.

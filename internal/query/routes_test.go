@@ -122,6 +122,10 @@ func TestBodiesRefuseUnknownAndRepeatedMembers(t *testing.T) {
 			t.Errorf("%s %s: expected invalid parameters that name %s, actual %+v", test[0], test[1], test[2], reply.Error)
 		}
 	}
+	const expected = `invalid parameters: member "pagination/order" is unknown`
+	if actual := node.callRPC("getLedgers", `{"startLedger":5,"pagination":{"order":"desc"}}`).Error.Message; actual != expected {
+		t.Errorf("message: expected %q, actual %q", expected, actual)
+	}
 	// Stellar's Python SDK sends null for what is absent.
 	for _, test := range [][2]string{
 		{"getHealth", `null`}, {"getHealth", `[]`}, {"getHealth", `{}`},
