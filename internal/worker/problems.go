@@ -40,6 +40,8 @@ type problemSet struct {
 	mutex    sync.Mutex
 	problems map[problemKind]raisedProblem
 	warnings []protocol.Problem // since the last report
+	// leaseFailure is the latest local error of a lease.
+	leaseFailure raisedProblem
 }
 
 // maxWarnings bounds the warnings in one report. The log has the others.
@@ -52,6 +54,25 @@ func (s *problemSet) addWarning(party protocol.Party, warning error) {
 	defer s.mutex.Unlock()
 	if len(s.warnings) < maxWarnings {
 		s.warnings = append(s.warnings, protocol.Problem{Party: party, Source: s.source, Message: "warning: " + warning.Error()})
+	}
+}
+
+// leaseFailureLifetime outlasts the search for another leader.
+const leaseFailureLifetime = time.Minute
+
+func (s *problemSet) recordLeaseFailure(message string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leaseFailure.Problem = protocol.Problem{Party: protocol.PartyLocalDisk, Source: s.source, Message: message}
+	s.leaseFailure.expiryTime = time.Now().Add(leaseFailureLifetime)
+}
+
+// repeatLeaseFailure reports a recent local error again. No leader acknowledges a result, and the last one may have been cut off.
+func (s *problemSet) repeatLeaseFailure() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Now().Before(s.leaseFailure.expiryTime) && len(s.warnings) < maxWarnings {
+		s.warnings = append(s.warnings, s.leaseFailure.Problem)
 	}
 }
 

@@ -27,6 +27,7 @@ type reporter struct {
 // sendReports sends the reports of one session. Its first report restates every lease.
 func (w *worker) sendReports(ctx context.Context, send func(*protocol.WorkerReport) error) error {
 	r := reporter{worker: w}
+	w.problems.repeatLeaseFailure()
 	hello := new(protocol.NewHello(w.options.Name))
 	w.mutex.Lock()
 	if w.node != nil {

@@ -1,10 +1,12 @@
 package worker
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestRejectedFileIsReportedAtOnce(t *testing.T) {
@@ -24,5 +26,23 @@ func TestRejectedFileIsReportedAtOnce(t *testing.T) {
 	requireEqual(t, "pending requests for a report", 1, len(w.reportDue))
 	if mirrors := r.makeReport().Mirrors; len(mirrors) == 0 || len(mirrors[0].RejectedFiles) != 1 || mirrors[0].RejectedFiles[0].Path != file.Path() {
 		t.Fatalf("expected the rejected file %s, actual %+v", file.Path(), mirrors)
+	}
+}
+
+func TestLocalErrorIsRepeatedToTheNextLeader(t *testing.T) {
+	f := newFixture(t, 63)
+	w, err := newWorker(f.options, f.memory, f.fs)
+	requireNoError(t, err)
+	w.leaseContext = t.Context()
+	w.recordResult(protocol.LeaseResult{Outcome: protocol.OutcomeLocalError, Message: "input/output error"})
+	w.results = nil // They were sent to a leader that was cut off.
+	var actual []protocol.Problem
+	_ = w.sendReports(t.Context(), func(report *protocol.WorkerReport) error {
+		actual = report.Warnings
+		return io.EOF
+	})
+	expected := protocol.Problem{Party: protocol.PartyLocalDisk, Source: f.options.Name, Message: "input/output error"}
+	if len(actual) != 1 || actual[0] != expected {
+		t.Errorf("warnings of the first report: expected %+v, actual %+v", expected, actual)
 	}
 }

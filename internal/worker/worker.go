@@ -245,6 +245,9 @@ func (w *worker) removeLease(id protocol.LeaseID) {
 func (w *worker) recordResult(result protocol.LeaseResult) {
 	w.results = append(w.results, result)
 	w.metrics.endedLeases.WithLabelValues(string(result.Kind), string(result.Outcome)).Inc()
+	if result.Outcome == protocol.OutcomeLocalError {
+		w.problems.recordLeaseFailure(result.Message)
+	}
 	level := slog.LevelWarn
 	if result.Outcome == protocol.OutcomeDone {
 		level = slog.LevelDebug
