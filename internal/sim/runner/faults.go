@@ -23,8 +23,8 @@ type plannedFault struct {
 	oldDisks map[*Process]Disk
 	// foreignDisks holds the targets of scenario.ActionForeignDisk, by name.
 	foreignDisks map[string]*foreignDisk
-	// cloneWorkers maps the range of each clone lease seen while a fault of scenario.StageCommit is due to its last worker.
-	cloneWorkers map[chain.Range]string
+	// chunkWorkers has the last worker of each segment, by its first ledger, while a fault of scenario.StageCommit is due.
+	chunkWorkers map[chain.Sequence]string
 
 	targets []*Process // nil until it fires
 	firedAt time.Time
@@ -182,17 +182,14 @@ func (i *injector) rankProcesses(fault *plannedFault, status *protocol.Status) (
 			if lease.Kind == protocol.LeaseFollow {
 				followerName = worker.Name
 			}
-			if isChunk(lease) && fault.Stage == scenario.StageCommit && isBeforeCommit(status, lease) {
-				priorities[worker.Name] += int(status.Target)
-			}
 			if isChunk(lease) {
 				priorities[worker.Name] += 1 + int(lease.Range.Last-min(lease.Uploaded, lease.Range.Last))
 			}
 		}
 	}
 	if fault.Stage == scenario.StageCommit {
-		fault.recordCloneLeases(status)
-		for _, name := range i.listUncommittedCloneWorkers(fault, status) {
+		fault.recordChunkLeases(status)
+		for _, name := range i.listUncommittedWorkers(fault, status) {
 			priorities[name] += int(status.Target)
 		}
 	}

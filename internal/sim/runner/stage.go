@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"ledgersync/internal/command/cluster"
@@ -45,20 +44,24 @@ func (i *injector) awaitStage(fault *plannedFault, targets []*Process, status *p
 
 // hasUncommittedSegment reports whether a store has a segment that the coordinator does not know of, with the first of targets taking part.
 func (i *injector) hasUncommittedSegment(fault *plannedFault, targets []*Process, status *protocol.Status) bool {
-	if fault.Role == scenario.RoleWorker && !slices.ContainsFunc(listReplayLeases(status, []string{targets[0].Name}), func(lease protocol.LeaseStatus) bool {
-		return isBeforeCommit(status, lease)
-	}) && !slices.Contains(i.listUncommittedCloneWorkers(fault, status), targets[0].Name) {
-		return false
+	if fault.Role == scenario.RoleWorker {
+		return slices.Contains(i.listUncommittedWorkers(fault, status), targets[0].Name)
 	}
 	stores := selectRole(i.cluster, cluster.RoleStore)
 	if fault.Role == scenario.RoleStore {
 		stores = targets[:1]
 	}
-	return slices.ContainsFunc(stores, func(store *Process) bool {
-		return slices.ContainsFunc(listFullSegments(store, status, protocol.RangeRunning, protocol.RangeWaiting), func(path string) bool {
-			// An earlier status does not show that a segment is still uncommitted, but a report that must still be withheld does.
-			return i.arrivals == nil || time.Since(i.arrivals.absentTimes[path]) < maxReportDelay
-		})
+	return len(i.listUncommittedSegments(stores, status)) > 0
+}
+
+// listUncommittedSegments returns the paths of the segments of stores that the coordinator does not know of.
+func (i *injector) listUncommittedSegments(stores []*Process, status *protocol.Status) (paths []string) {
+	for _, store := range stores {
+		paths = append(paths, listFullSegments(store, status, protocol.RangeRunning, protocol.RangeWaiting)...)
+	}
+	// An earlier status does not show that a segment is still uncommitted, but a report that must still be withheld does.
+	return slices.DeleteFunc(paths, func(path string) bool {
+		return i.arrivals != nil && time.Since(i.arrivals.absentTimes[path]) >= maxReportDelay
 	})
 }
 
@@ -84,49 +87,45 @@ func (a *segmentArrivals) recordListing(stores []*Process, status *protocol.Stat
 	}
 }
 
-// isBeforeCommit reports whether lease has uploaded a segment that the coordinator does not know of.
-func isBeforeCommit(status *protocol.Status, lease protocol.LeaseStatus) bool {
-	return lease.Uploaded >= lease.Range.First && hasRange(status, protocol.RangeRunning, chain.Range{First: lease.Uploaded, Last: lease.Uploaded})
-}
-
-// recordCloneLeases updates cloneWorkers. A clone lease ends with its upload, so status rarely shows it before its commit.
-func (f *plannedFault) recordCloneLeases(status *protocol.Status) {
-	if f.cloneWorkers == nil {
-		f.cloneWorkers = map[chain.Range]string{}
+// recordChunkLeases updates chunkWorkers. The hold delays each status, which thus rarely shows a lease between upload and commit.
+func (f *plannedFault) recordChunkLeases(status *protocol.Status) {
+	if f.chunkWorkers == nil {
+		f.chunkWorkers = map[chain.Sequence]string{}
 	}
+	size := status.Identity.SegmentSize
 	for _, worker := range status.Workers {
-		for _, lease := range worker.Leases {
-			if lease.Kind == protocol.LeaseClone {
-				f.cloneWorkers[lease.Range] = worker.Name
+		for _, lease := range listReplayLeases(status, []string{worker.Name}) {
+			for first := lease.Range.First; first <= lease.Range.Last; first = size.Range(size.Index(first)).Last + 1 {
+				f.chunkWorkers[first] = worker.Name
 			}
 		}
 	}
 }
 
-// listUncommittedCloneWorkers returns the workers that have cloned a segment which is on a store and unknown to the coordinator.
-func (i *injector) listUncommittedCloneWorkers(fault *plannedFault, status *protocol.Status) (names []string) {
-	if len(fault.cloneWorkers) == 0 {
-		return nil
-	}
-	for _, store := range selectRole(i.cluster, cluster.RoleStore) {
-		for _, path := range listFullSegments(store, status, protocol.RangeRunning, protocol.RangeWaiting) {
-			for ledgers, name := range fault.cloneWorkers {
-				if strings.HasPrefix(filepath.Base(path), fmt.Sprintf("%010d-", ledgers.First)) {
-					names = append(names, name)
-				}
-			}
+// listUncommittedWorkers returns the workers that have uploaded a segment which is on a store and unknown to the coordinator.
+func (i *injector) listUncommittedWorkers(fault *plannedFault, status *protocol.Status) (names []string) {
+	for _, path := range i.listUncommittedSegments(selectRole(i.cluster, cluster.RoleStore), status) {
+		if name, isKnown := fault.chunkWorkers[parseSegmentPath(path).First]; isKnown {
+			names = append(names, name)
 		}
 	}
 	return names
+}
+
+// parseSegmentPath returns the ledgers of a segment file, or zero.
+func parseSegmentPath(path string) (ledgers chain.Range) {
+	if _, err := fmt.Sscanf(filepath.Base(path), "%d-%d", &ledgers.First, &ledgers.Last); err != nil {
+		return chain.Range{}
+	}
+	return ledgers
 }
 
 // listFullSegments returns the paths of the full segments of store whose last ledger is in one of states.
 func listFullSegments(store *Process, status *protocol.Status, states ...protocol.RangeState) []string {
 	paths := listFiles(store.GetFS(), filepath.Join(store.Directory, "segments"), segmentstore.FileSuffix)
 	return slices.DeleteFunc(paths, func(path string) bool {
-		var ledgers chain.Range
-		_, err := fmt.Sscanf(filepath.Base(path), "%d-%d", &ledgers.First, &ledgers.Last)
-		return err != nil || !status.Identity.SegmentSize.IsFull(ledgers) || !slices.ContainsFunc(states, func(state protocol.RangeState) bool {
+		ledgers := parseSegmentPath(path)
+		return !status.Identity.SegmentSize.IsFull(ledgers) || !slices.ContainsFunc(states, func(state protocol.RangeState) bool {
 			return hasRange(status, state, chain.Range{First: ledgers.Last, Last: ledgers.Last})
 		})
 	})

@@ -38,7 +38,7 @@ func TestUploadStageOfACloneIsDueBeforeAnyProgress(t *testing.T) {
 	}
 }
 
-func TestCommitStageOutlastsACloneLease(t *testing.T) {
+func TestCommitStageOutlastsALease(t *testing.T) {
 	store := &Process{Role: cluster.RoleStore, Directory: t.TempDir(), Controller: &localController{}}
 	path := filepath.Join(store.Directory, "segments", "0000000064-0000000127-00.segment")
 	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil {
@@ -48,14 +48,14 @@ func TestCommitStageOutlastsACloneLease(t *testing.T) {
 		t.Fatal(err)
 	}
 	i, fault := &injector{cluster: &localCluster{processes: []*Process{store}}}, &plannedFault{}
-	fault.recordCloneLeases(&protocol.Status{Workers: []protocol.WorkerStatus{
-		{Name: "worker-0", Leases: []protocol.LeaseStatus{{Kind: protocol.LeaseClone, Range: chain.Range{First: 1, Last: 63}}}},
+	fault.recordChunkLeases(&protocol.Status{Identity: protocol.Identity{SegmentSize: 64}, Workers: []protocol.WorkerStatus{
+		{Name: "worker-0", Leases: []protocol.LeaseStatus{{Kind: protocol.LeaseReplay, Range: chain.Range{First: 1, Last: 191}}}},
 		{Name: "worker-1", Leases: []protocol.LeaseStatus{{Kind: protocol.LeaseClone, Range: chain.Range{First: 64, Last: 127}}}},
 	}})
 	status := &protocol.Status{Identity: protocol.Identity{SegmentSize: 64}, Ranges: []protocol.RangeStatus{{State: protocol.RangeWaiting}}}
 	for first, expected := range map[chain.Sequence][]string{1: {"worker-1"}, 128: nil} {
 		status.Ranges[0].First, status.Ranges[0].Last = first, 191
-		if actual := i.listUncommittedCloneWorkers(fault, status); !slices.Equal(actual, expected) {
+		if actual := i.listUncommittedWorkers(fault, status); !slices.Equal(actual, expected) {
 			t.Errorf("workers before a commit with uncommitted ledgers from %d: expected %v, actual %v", first, expected, actual)
 		}
 	}
