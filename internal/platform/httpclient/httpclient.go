@@ -1,5 +1,5 @@
-// Package httpclient configures net/http for servers outside the cluster:
-// mirrors, the trusted network and the query port of a node.
+// Package httpclient is the client of servers outside the cluster: mirrors, lakes, object stores,
+// the trusted network and the query port of a node. See journal/http-client.md.
 package httpclient
 
 import (
@@ -13,8 +13,17 @@ import (
 	"ledgersync/internal/platform/dial"
 )
 
+// StallTimeout is how long a source may send nothing. The other timers of requests to sources derive from it.
+const StallTimeout = 10 * time.Second
+
 const (
-	connectTimeout = 30 * time.Second
+	// LongStallTimeout is StallTimeout, and the time for retries, for a caller that has no other server.
+	LongStallTimeout = 6 * StallTimeout
+	// MaxBackoff bounds the delay after consecutive failures, which doubles from minBackoff.
+	MaxBackoff     = StallTimeout / 5
+	minBackoff     = MaxBackoff / 80
+	maxRetryAfter  = 10 * LongStallTimeout
+	connectTimeout = 3 * StallTimeout
 	maxRedirects   = 10
 )
 
@@ -33,7 +42,7 @@ func NewTransport() *http.Transport {
 		Protocols:              &protocols,
 		DisableCompression:     true,
 		MaxIdleConnsPerHost:    1024,
-		IdleConnTimeout:        time.Minute,
+		IdleConnTimeout:        LongStallTimeout,
 		MaxResponseHeaderBytes: 64 << 10,
 		ReadBufferSize:         16 << 10,
 	}

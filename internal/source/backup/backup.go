@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/source/ownership"
@@ -33,8 +33,7 @@ const (
 	requestsPerStore = 8
 	// publishInterval is how often a running backup publishes the ledgers that are complete.
 	publishInterval = 10 * time.Second
-	retryInterval   = 500 * time.Millisecond
-	stallTimeout    = 15 * time.Second
+	stallTimeout    = httpclient.StallTimeout * 3 / 2
 	// maxManifestBytes exceeds the manifest of the whole public network.
 	maxManifestBytes = 64 << 20
 )
@@ -194,11 +193,10 @@ func (w *writer) getPoint(ctx context.Context, ledger chain.Sequence) (clonesour
 
 // retry repeats attempt for the client's RetryTimeout after its first failure.
 func (w *writer) retry(ctx context.Context, attempt func() error) error {
-	err := attempt()
-	for deadline := time.Now().Add(w.client.RetryTimeout); err != nil && !vfs.IsDiskFull(err) && !errors.Is(err, errOtherContent) && time.Now().Before(deadline) && wait.Sleep(ctx, retryInterval); {
-		err = attempt()
-	}
-	return err
+	return httpclient.Retry(ctx, w.client.RetryTimeout, func() httpclient.Attempt {
+		err := attempt()
+		return httpclient.Attempt{Err: err, IsTransient: !vfs.IsDiskFull(err) && !errors.Is(err, errOtherContent)}
+	})
 }
 
 // writeRanges writes the aligned ranges in ascending order, and publishes them as they finish.

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/archive"
@@ -36,10 +35,9 @@ const (
 
 const (
 	// stallTimeout fails a request to a node that sends less than minBlockBytes.
-	stallTimeout  = 10 * time.Second
+	stallTimeout  = httpclient.StallTimeout
 	minBlockBytes = 4 << 10
 	maxJSONBytes  = 64 << 20
-	ownRetryAfter = time.Second
 )
 
 // Node is one query endpoint of another node.
@@ -48,7 +46,6 @@ type Node struct {
 	// IsLocalOnly limits the files to those on the store that answers.
 	IsLocalOnly bool
 	address     url.URL // with the token as its password
-	retryGate   *httpclient.RetryGate
 }
 
 func openNode(location string) (Source, error) {
@@ -56,7 +53,7 @@ func openNode(location string) (Source, error) {
 	if err != nil || strings.Contains(address.EscapedPath(), "@") {
 		return nil, errors.New("the URL is invalid; percent-encode special characters in a token")
 	}
-	node := &Node{address: *address, retryGate: new(httpclient.RetryGate)}
+	node := &Node{address: *address}
 	token, _ := address.User.Password()
 	address.User = nil
 	if node.Client, err = nodeclient.New(address.String(), token); err != nil {
@@ -76,51 +73,21 @@ func (n *Node) GetStoreURL(hostPort string) string {
 	return (&url.URL{Scheme: n.address.Scheme, User: n.address.User, Host: hostPort}).String()
 }
 
-// sendRequest is nodeclient.Client.Open, within the Retry-After of earlier replies. A node states ownRetryAfter
-// in each 503 of its own, which may concern one file. That delays nothing, or a lost segment would delay all others.
-func (n *Node) sendRequest(ctx context.Context, path string) (io.ReadCloser, int64, error) {
-	if err := n.retryGate.Wait(ctx); err != nil {
-		return nil, 0, err
-	}
-	body, sizeBytes, err := n.Client.Open(ctx, http.MethodGet, path)
-	if failure, ok := errors.AsType[*nodeclient.StatusError](err); ok && failure.IsTransient() {
-		if isOwn := failure.StatusCode == http.StatusServiceUnavailable && failure.Code != "" && failure.RetryAfter == ownRetryAfter; !isOwn {
-			n.retryGate.RecordReply(failure.StatusCode, failure.RetryAfter)
-		}
-	}
-	return body, sizeBytes, err
-}
-
 func (n *Node) open(ctx context.Context, path string) (io.ReadCloser, int64, error) {
 	if n.IsLocalOnly {
 		path += "&" + LocalParameter + "=true"
 	}
-	ctx, stall := httpclient.StartStallTimer(ctx, stallTimeout)
-	body, sizeBytes, err := n.sendRequest(ctx, path)
+	client := *n.Client
+	client.StallTimeout, client.StallBytes = stallTimeout, minBlockBytes
+	body, sizeBytes, err := client.Open(ctx, http.MethodGet, path)
 	if failure, ok := errors.AsType[*nodeclient.StatusError](err); ok && (failure.StatusCode == http.StatusNotFound || failure.StatusCode == http.StatusConflict) {
 		err = fmt.Errorf("%w (%w)", fs.ErrNotExist, err)
 	}
-	if err != nil {
-		stall.Stop()
-		return nil, 0, err
-	}
-	return stall.OwnBody(blockReader{body}), sizeBytes, nil
-}
-
-// blockReader reads at least minBlockBytes at a time, so that a source which sends an occasional byte counts as stalled.
-type blockReader struct{ io.ReadCloser }
-
-func (r blockReader) Read(buffer []byte) (count int, err error) {
-	for count < min(len(buffer), minBlockBytes) && err == nil {
-		var added int
-		added, err = r.ReadCloser.Read(buffer[count:])
-		count += added
-	}
-	return count, err
+	return body, sizeBytes, err
 }
 
 func (n *Node) getJSON(ctx context.Context, path string, reply any) error {
-	body, _, err := n.sendRequest(ctx, path)
+	body, _, err := n.Client.Open(ctx, http.MethodGet, path)
 	if failure, ok := errors.AsType[*nodeclient.StatusError](err); ok && failure.StatusCode == http.StatusUnauthorized {
 		return newWrongDataError("it refuses the token: %w", err)
 	} else if ok && failure.StatusCode == http.StatusNotFound {

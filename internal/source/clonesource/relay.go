@@ -59,13 +59,6 @@ func (e *relayedError) Unwrap() error { return e.class }
 var relayedClasses = map[int]error{http.StatusNotFound: fs.ErrNotExist, http.StatusUnprocessableEntity: ErrWrongData}
 
 func (r *Relay) open(ctx context.Context, asked relayRequest) (body io.ReadCloser, sizeBytes int64, err error) {
-	// The store's own timeout for the source comes first, and names the cause.
-	ctx, stall := httpclient.StartStallTimer(ctx, stallTimeout*5/4)
-	defer func() {
-		if err != nil {
-			stall.Stop()
-		}
-	}()
 	asked.Location = r.Location
 	content, err := json.Marshal(&asked)
 	if err != nil {
@@ -75,7 +68,8 @@ func (r *Relay) open(ctx context.Context, asked relayRequest) (body io.ReadClose
 	if err != nil {
 		return nil, 0, err
 	}
-	response, err := r.Client.Do(request)
+	// The store's own timeout for the source comes first, and names the cause.
+	response, err := (&httpclient.Client{Sender: r.Client, StallTimeout: stallTimeout * 5 / 4}).Do(request)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -84,7 +78,7 @@ func (r *Relay) open(ctx context.Context, asked relayRequest) (body io.ReadClose
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxRelayMessageBytes)) // The status decides.
 		return nil, 0, &relayedError{string(bytes.TrimSpace(message)), relayedClasses[response.StatusCode]}
 	}
-	return stall.OwnBody(response.Body), response.ContentLength, nil
+	return response.Body, response.ContentLength, nil
 }
 
 // OpenSegment implements Files.

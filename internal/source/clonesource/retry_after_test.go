@@ -70,11 +70,16 @@ func TestSourceWaitsForAShortRetryAfter(t *testing.T) {
 }
 
 func TestUnavailableFileOfANodeDelaysNoOtherRequest(t *testing.T) {
-	source, _ := openRefusingSource(t, false, http.StatusServiceUnavailable, "1", `{"code":"unavailable"}`)
-	if err := source.ReadMeta(t.Context(), chain.Range{First: 1, Last: 63}, nil); err == nil {
-		t.Fatal("expected an error, actual nil")
-	}
-	if actual := source.(*Node).retryGate; *actual != (httpclient.RetryGate{}) {
-		t.Fatalf("expected an unused retryGate, actual %+v", actual)
-	}
+	bubble.Run(t, func(t *bubble.T) {
+		source, requestCount := openRefusingSource(t, false, http.StatusServiceUnavailable, "1", `{"code":"unavailable"}`)
+		startTime := time.Now()
+		for range 2 {
+			if err := source.ReadMeta(t.Context(), chain.Range{First: 1, Last: 63}, nil); err == nil {
+				t.Fatal("expected an error, actual nil")
+			}
+		}
+		if count, elapsed := requestCount.Load(), time.Since(startTime); count < 2 || elapsed >= time.Second {
+			t.Fatalf("expected 2 requests within 1s, actual %d in %s", count, elapsed)
+		}
+	})
 }

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/engine"
-	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/archive"
@@ -87,7 +86,6 @@ func Open(location string) (Source, error) {
 		if bucket, isBucket := store.(*objectstore.S3); isBucket {
 			bucket.RetryTimeout = time.Second // A clone retries by itself, and may have another source.
 			bucket.StallTimeout = stallTimeout
-			bucket.RetryGate = new(httpclient.RetryGate)
 		}
 		return NewBackup(store), nil
 	default:

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
@@ -22,7 +23,7 @@ const pageLedgers = 16
 
 const (
 	// layoutLifetime is the least time between two reads of a lake's manifest.
-	layoutLifetime = 2 * time.Second
+	layoutLifetime = httpclient.MaxBackoff
 	// styleProbeBytes is the length of the magic number of an object.
 	styleProbeBytes = 4
 )

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/protocol"
@@ -43,7 +44,7 @@ func (f *fetch) getTransientTimeout() time.Duration {
 		return 0
 	}
 	if f.piece != nil {
-		return min(f.pool.transientTimeout, pieceTimeout)
+		return min(f.pool.transientTimeout, stallTimeout)
 	}
 	return f.pool.transientTimeout
 }
@@ -54,7 +55,7 @@ func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 	case answer.kind != protocol.AnswerTransient:
 		return answer.kind != "" && !answer.needsRevalidation
 	case f.isProbe:
-		return answer.failureCount >= minTransientFailures || now.Sub(f.start) >= maxBackoff
+		return answer.failureCount >= minTransientFailures || now.Sub(f.start) >= httpclient.MaxBackoff
 	case f.IsOptional:
 		return true
 	default:
@@ -70,21 +71,21 @@ func (f *fetch) needsRecheck(answer answerState, now time.Time) bool {
 	}
 	return slices.ContainsFunc(f.pool.mirrors, func(m *mirror) bool {
 		other := f.answers[m]
-		return f.includesMirror(m) && !f.isSettled(other, now) && (other.kind == protocol.AnswerTransient || now.Before(m.blockedUntil))
+		return f.includesMirror(m) && !f.isSettled(other, now) && (other.kind == protocol.AnswerTransient || m.breaker.IsOpen(now))
 	})
 }
 
 // waitsFor reports whether f waits for m, whose answer is not settled.
 func (f *fetch) waitsFor(m *mirror, now time.Time) bool {
-	if !now.Before(f.getBlockedUntil(m)) {
+	if !f.isBlocked(m, now) {
 		return true
 	}
 	if f.isProbe {
-		return m.retryAfterTime.Before(f.start.Add(stallTimeout))
+		return m.breaker.GetRetryAfterTime().Before(f.start.Add(stallTimeout))
 	}
 	// A mirror that has answered nothing for the whole timeout need not fail for each file.
 	timeout := f.getTransientTimeout()
-	return now.Sub(f.start) < timeout || m.getOutageDuration(now) < timeout
+	return now.Sub(f.start) < timeout || m.breaker.GetOutageDuration() < timeout
 }
 
 // checkExhausted returns a *NoGoodCopyError if no mirror remains to be asked. It requires Pool.mutex.
@@ -143,10 +144,10 @@ func (f *fetch) recordOutcome(t *transfer, err error) {
 	}
 	switch kind {
 	case protocol.AnswerMissing:
-		m.consecutiveFailures = 0
+		m.breaker.RecordAnswer()
 		f.blameMissingFile(t, reason)
 	case protocol.AnswerInvalid:
-		m.consecutiveFailures = 0
+		m.breaker.RecordAnswer()
 		if isBlamed && f.path != archive.RootStatePath {
 			m.recordRejection(protocol.RejectedFile{Path: t.request.path, Reason: reason})
 		}
@@ -154,7 +155,7 @@ func (f *fetch) recordOutcome(t *transfer, err error) {
 		m.recordTransientError(t.request.path, reason)
 		m.applyBackoff(err, t.start, now)
 		answer.failureCount++
-		answer.retryAt = now.Add(m.limitBackoff(err, computeBackoff(answer.failureCount), now))
+		answer.retryAt = now.Add(m.breaker.ComputeDelay(answer.failureCount, isThrottling(err)))
 		if f.failingSince.IsZero() {
 			f.failingSince = now
 		}

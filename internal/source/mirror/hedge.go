@@ -4,23 +4,25 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"ledgersync/internal/platform/httpclient"
 )
 
 // A transfer is late when it has waited for its next block several times as long as
 // transfers usually do. A late transfer is hedged by another. See journal/mirror-pool.md.
 const (
-	monitorInterval = 50 * time.Millisecond
+	monitorInterval = minHedgeDelay / 4
 	blockBytes      = 32 << 10
 	// The hedge delay is hedgeFactor times the median of the last blockSampleCount blocks, and at least minHedgeDelay.
 	hedgeFactor      = 4
 	blockSampleCount = 16
-	minHedgeDelay    = 200 * time.Millisecond
+	minHedgeDelay    = stallTimeout / 50
 	// Duplicate transfers may cost hedgeBudgetRate of the verified bytes. Beyond that the delay is hedgeFactor times longer.
 	hedgeBudgetRate = 0.04
 
 	// A transfer fails if it receives fewer than stallBytes within stallTimeout and the hedge delay.
 	stallBytes   = 1 << 10
-	stallTimeout = 10 * time.Second
+	stallTimeout = httpclient.StallTimeout
 )
 
 // hedgePolicy is the measured state from which a pool decides when to hedge. It requires Pool.mutex.
@@ -58,7 +60,7 @@ type monitor struct {
 // observeTransfer aborts t if it has stalled, and reports whether it has just been found late. It requires Pool.mutex.
 func (f *fetch) observeTransfer(t *transfer) bool {
 	current, observed, delay := t.getProgress(), &t.monitor, f.pool.hedging.getDelay()
-	timeout := min(stallTimeout+min(delay, 2*stallTimeout), max(f.getTransientTimeout(), maxBackoff))
+	timeout := min(stallTimeout+min(delay, 2*stallTimeout), max(f.getTransientTimeout(), httpclient.MaxBackoff))
 	if received := current.receivedBytes - observed.stallStart.receivedBytes; received >= stallBytes {
 		observed.stallStart = current
 	} else if current.waited-observed.stallStart.waited > timeout {

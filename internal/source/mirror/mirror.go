@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/protocol"
 )
@@ -26,14 +26,12 @@ const (
 	// An unmeasured mirror is assumed to have this speed, over priorBytes.
 	priorSecondsPerByte  = 1 / 100e6
 	priorBytes           = 4 << 10
-	maxUnmeasuredLatency = 500 * time.Millisecond
+	maxUnmeasuredLatency = stallTimeout / 20
 
 	// After a 429 the window grows by at most one request in growthFactor times Retry-After.
 	growthFactor      = 8
-	minGrowthInterval = 100 * time.Millisecond
+	minGrowthInterval = minHedgeDelay / 2
 
-	minBackoff = 25 * time.Millisecond
-	maxBackoff = 2 * time.Second
 	// limiterBurstBytes is the largest read from a mirror with a bandwidth cap.
 	limiterBurstBytes = 32 << 10
 	// Under a low cap, a read is the bytes of limiterBurstSeconds. Every transfer of every process is one read ahead of the cap.
@@ -47,6 +45,7 @@ type mirror struct {
 	limiter      *rate.Limiter
 	requestCount atomic.Uint64
 	bytesFetched atomic.Uint64
+	breaker      httpclient.Breaker
 
 	location      *location
 	isCloneSource bool
@@ -76,12 +75,6 @@ type mirror struct {
 	transferBytes   float64
 	failureRates    map[archive.Category]float64
 
-	consecutiveFailures int
-	failingSince        time.Time // the first of them
-	lastFailure         time.Time
-	blockedUntil        time.Time
-	// retryAfterTime is the part of blockedUntil that the mirror itself has asked for.
-	retryAfterTime time.Time
 	// probeFetch has the connection that is reserved for probes, or is nil.
 	probeFetch *fetch
 }
@@ -166,7 +159,7 @@ func (m *mirror) recordRate(transfer time.Duration, sizeBytes int64) {
 
 func (m *mirror) recordSuccess(category archive.Category, now time.Time) {
 	m.failureRates[category] = updateAverage(m.failureRates[category], 0)
-	m.consecutiveFailures = 0
+	m.breaker.RecordAnswer()
 	increase := 1.0
 	if m.wasThrottled {
 		increase = min(1/m.window, max(0, now.Sub(m.lastGrowth).Seconds())/m.growthInterval.Seconds())
@@ -186,63 +179,22 @@ func (m *mirror) recordTransientError(path, reason string) {
 
 // applyBackoff reacts to the transient error of a request that started at start.
 func (m *mirror) applyBackoff(err error, start, now time.Time) {
-	var delay time.Duration
+	m.breaker.RecordFailure(start, isThrottling(err))
 	status, hasStatus := errors.AsType[*statusError](err)
-	if hasStatus {
-		delay = status.retryAfter
+	if !hasStatus {
+		return
 	}
-	if until := now.Add(delay); until.After(m.retryAfterTime) {
-		m.retryAfterTime = until
-	}
+	m.breaker.RecordRetryAfter(status.code, status.retryAfter)
 	if isThrottling(err) {
 		// The mirror accepts at most the other requests in flight.
 		m.wasThrottled, m.window = true, max(1, min(m.window-1, float64(m.inFlight-1)))
-		m.growthInterval, m.lastGrowth = max(minGrowthInterval, growthFactor*delay), now.Add(delay)
-	}
-	// Requests that were in flight together count as one failure.
-	if start.After(m.lastFailure) || m.consecutiveFailures == 0 {
-		m.lastFailure = now
-		if m.consecutiveFailures++; m.consecutiveFailures == 1 {
-			m.failingSince = now
-		}
-		delay = max(delay, m.limitBackoff(err, computeBackoff(m.consecutiveFailures), now))
-	}
-	if until := now.Add(delay); until.After(m.blockedUntil) {
-		m.blockedUntil = until
+		m.growthInterval, m.lastGrowth = max(minGrowthInterval, growthFactor*status.retryAfter), now.Add(status.retryAfter)
 	}
 }
 
 func isThrottling(err error) bool {
 	status, ok := errors.AsType[*statusError](err)
 	return ok && status.code == http.StatusTooManyRequests
-}
-
-// limitBackoff keeps the delay after a 429 a fraction of the time without a
-// success. With exponential backoff, the process that has waited longest for a
-// shared mirror would be the least likely to get its next free slot.
-func (m *mirror) limitBackoff(err error, delay time.Duration, now time.Time) time.Duration {
-	if !isThrottling(err) {
-		return delay
-	}
-	limit := max(minBackoff, m.getOutageDuration(now)/16)
-	return min(delay, limit/2+rand.N(limit/2))
-}
-
-// getOutageDuration returns how long every request has failed transiently.
-func (m *mirror) getOutageDuration(now time.Time) time.Duration {
-	if m.consecutiveFailures == 0 {
-		return 0
-	}
-	return now.Sub(m.failingSince)
-}
-
-// computeBackoff returns the jittered delay after consecutive failures. The first retry is immediate.
-func computeBackoff(failureCount int) time.Duration {
-	if failureCount <= 1 {
-		return 0
-	}
-	delay := min(minBackoff<<min(failureCount-2, 16), maxBackoff)
-	return delay/2 + rand.N(delay/2)
 }
 
 // recordRejection lists a bad or missing file. Retries of a listed file are not counted again.

@@ -3,6 +3,7 @@ package mirror
 import (
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ledgersync/internal/stellar/archive"
@@ -25,11 +26,17 @@ func TestConcurrencyAfter429GrowsSlowlyAndRecovers(t *testing.T) {
 }
 
 func TestBackoffAfter429GrowsWithTimeAndNotWithAttempts(t *testing.T) {
-	m, start := newMirror("mirror"), time.Unix(1e9, 0)
-	for now := start; now.Sub(start) < time.Second; now = m.blockedUntil.Add(time.Millisecond) {
-		m.applyBackoff(&statusError{code: http.StatusTooManyRequests}, now, now)
-		if delay := m.blockedUntil.Sub(now); delay > time.Second/16 {
-			t.Fatalf("delay after %s: expected at most %s, actual %s", now.Sub(start), time.Second/16, delay)
+	synctest.Test(t, func(t *testing.T) {
+		m := newMirror("mirror")
+		for start := time.Now(); time.Since(start) < time.Second; time.Sleep(time.Millisecond) {
+			now := time.Now()
+			if m.breaker.IsOpen(now) {
+				continue
+			}
+			m.applyBackoff(&statusError{code: http.StatusTooManyRequests}, now, now)
+			if m.breaker.IsOpen(now.Add(time.Second / 16)) {
+				t.Fatalf("delay after %s: expected at most %s, actual more", now.Sub(start), time.Second/16)
+			}
 		}
-	}
+	})
 }

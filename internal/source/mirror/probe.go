@@ -15,12 +15,12 @@ func WithProbe(ctx context.Context) context.Context { return context.WithValue(c
 // IsProbe reports whether ctx derives from WithProbe.
 func IsProbe(ctx context.Context) bool { return ctx.Value(probeKey{}) != nil }
 
-// getBlockedUntil returns the time before which f sends no request to m. It requires Pool.mutex.
-func (f *fetch) getBlockedUntil(m *mirror) time.Time {
+// isBlocked reports whether the breaker of m allows f no request at now.
+func (f *fetch) isBlocked(m *mirror, now time.Time) bool {
 	if f.isProbe {
-		return m.retryAfterTime
+		return now.Before(m.breaker.GetRetryAfterTime())
 	}
-	return m.blockedUntil
+	return m.breaker.IsOpen(now)
 }
 
 // reserveProbeSlot returns a candidate whose reserved connection f may use, or nil. It requires Pool.mutex.

@@ -13,7 +13,7 @@ import (
 )
 
 // rootReadInterval limits how often 404s make the pool read a mirror's root state file.
-const rootReadInterval = 5 * time.Second
+const rootReadInterval = stallTimeout / 2
 
 // publication tracks how far a mirror has published, to tell a missing file
 // from lag. It affects only statistics, never which mirrors are asked.

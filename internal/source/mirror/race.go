@@ -234,7 +234,7 @@ func (r *race) requestSizes(now time.Time) {
 func (r *race) selectRival(now time.Time) (best *mirror, maxBytes int64) {
 	for _, m := range r.fetch.pool.mirrors {
 		c := r.getCandidate(m)
-		if !r.fetch.includesMirror(m) || now.Before(m.blockedUntil) || now.Before(c.retryTime) || r.rival != nil && r.rival.mirror == m {
+		if !r.fetch.includesMirror(m) || m.breaker.IsOpen(now) || now.Before(c.retryTime) || r.rival != nil && r.rival.mirror == m {
 			continue
 		}
 		if allowedBytes := r.computeAllowedBytes(m, now); allowedBytes > 0 && (best == nil || c.lossCount < r.candidates[best].lossCount) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,7 +17,7 @@ const (
 	// largeRecordBytes is the size of a transactions or results record above which it needs Pool.largeRecords.
 	largeRecordBytes = 2 << 20
 	// largeRecordTimeout is how long a transfer waits for Pool.largeRecords before another mirror is asked.
-	largeRecordTimeout = time.Second
+	largeRecordTimeout = stallTimeout / 10
 )
 
 // errPostponed ends a transfer whose size is suspect, without blame. The other mirrors are asked first.

@@ -72,13 +72,14 @@ func (l *location) openFile(ctx context.Context, client *http.Client, request fi
 	if l.bucket != nil {
 		reply, err = l.bucket.SendRequest(ctx, request.path, httpRequest.Header)
 	} else {
-		reply, err = client.Do(httpRequest)
+		// The fetch applies the breaker before it selects a mirror, and a stall timeout that grows with the hedge delay.
+		reply, err = (&httpclient.Client{Sender: client, Address: l.base}).Do(httpRequest)
 	}
 	if refusal, isRefused := errors.AsType[*objectstore.ReplyError](err); isRefused {
 		return nil, convertRefusal(refusal, request)
 	}
 	if err != nil {
-		return nil, httpclient.RedactError(err, l.base)
+		return nil, err
 	}
 	if err := checkReply(reply, request); err != nil {
 		if reply.ContentLength >= 0 && reply.ContentLength <= maxErrorBodyBytes {

@@ -32,7 +32,7 @@ func (f *fetch) rankMirror(m *mirror, now time.Time) (rank int, isEligible bool)
 		}
 	}
 	isSettled := f.isSettled(answer, now)
-	if !f.includesMirror(m) || now.Before(f.getBlockedUntil(m)) || now.Before(answer.retryAt) ||
+	if !f.includesMirror(m) || f.isBlocked(m, now) || now.Before(answer.retryAt) ||
 		isSettled && !f.needsRecheck(answer, now) || runningCount >= maxAttemptsPerMirror {
 		return 0, false
 	}
@@ -131,7 +131,7 @@ func (p *Pool) dispatchQueue() {
 		return
 	}
 	now := time.Now()
-	isAvailable := func(m *mirror) bool { return m.hasFreeSlot() && !now.Before(m.blockedUntil) }
+	isAvailable := func(m *mirror) bool { return m.hasFreeSlot() && !m.breaker.IsOpen(now) }
 	for index := 0; index < len(p.queue) && slices.ContainsFunc(p.mirrors, isAvailable); {
 		f := p.queue[index]
 		if m := f.reserveMirror(now); m != nil {

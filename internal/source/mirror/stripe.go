@@ -25,8 +25,6 @@ const (
 	// last readAheadHorizon. A slow piece then delays nothing, if Config.ReadAheadBytes allows as many.
 	readAheadHorizon   = time.Second
 	minReadAheadPieces = 16
-	// pieceTimeout replaces the transient timeout for a piece.
-	pieceTimeout = 10 * time.Second
 )
 
 var (

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/archive"
 )
@@ -25,7 +26,6 @@ const (
 	unsizedPrefixBytes = 32 << 10
 	// maxFailedResumes bounds consecutive Range requests that deliver nothing.
 	maxFailedResumes = 3
-	maxResumeDelay   = 5 * time.Second
 )
 
 // transfer is one attempt to read a file from one mirror. It continues an
@@ -226,7 +226,7 @@ func (t *transfer) resume(cause error) {
 	t.closeBody()
 	isResumable := t.location.base != nil && t.progress.receivedBytes > 0 && t.progress.response.sizeBytes > 0
 	var delay time.Duration
-	for isResumable && t.failedResumes < maxFailedResumes && delay <= maxResumeDelay && wait.Sleep(t.ctx, delay) {
+	for isResumable && t.failedResumes < maxFailedResumes && delay <= stallTimeout/2 && wait.Sleep(t.ctx, delay) {
 		t.failedResumes++
 		err := t.connect()
 		if err == nil {
@@ -234,7 +234,7 @@ func (t *transfer) resume(cause error) {
 			return
 		}
 		isResumable = !errors.Is(err, errNotResumable)
-		delay = computeBackoff(t.failedResumes + 2)
+		delay = httpclient.ComputeBackoff(t.failedResumes + 2)
 		if status, ok := errors.AsType[*statusError](err); ok {
 			delay = max(delay, status.retryAfter)
 			cause = fmt.Errorf("resume at byte %d: %w", t.progress.receivedBytes, status)

@@ -26,8 +26,6 @@ const (
 	// partBytes allows objects of 156 GiB in the 10,000 parts of a multipart upload.
 	partBytes       = 16 << 20
 	partConcurrency = 2
-	// stallTimeout, with S3.RetryTimeout, fails a download that receives nothing.
-	stallTimeout = time.Minute
 )
 
 // The query parameters of an S3 URL.
@@ -48,10 +46,8 @@ var (
 type S3 struct {
 	// RetryTimeout is how long after its first transient failure a request is repeated. Set it before the first request.
 	RetryTimeout time.Duration
-	// StallTimeout, if not 0, replaces stallTimeout. Set it before the first request.
+	// StallTimeout fails an attempt that sends or receives nothing. Set it before the first request.
 	StallTimeout time.Duration
-	// RetryGate, if not nil, applies Retry-After to all requests. Set it before the first request.
-	RetryGate *httpclient.RetryGate
 
 	name, bucket, prefix string
 	isGoogle             bool
@@ -91,7 +87,7 @@ func OpenS3(location string) (*S3, error) {
 	}
 	store := &S3{
 		bucket: parsed.Host, prefix: strings.Trim(path.Clean("/"+parsed.Path), "/"), parameters: parameters, isGoogle: scheme == googleScheme,
-		RetryTimeout: defaultRetryTimeout, s3Connection: new(s3Connection),
+		RetryTimeout: httpclient.LongStallTimeout, StallTimeout: httpclient.LongStallTimeout, s3Connection: new(s3Connection),
 	}
 	query := strings.NewReplacer("%3A", ":", "%2F", "/").Replace(parameters.Encode())
 	name := url.URL{Scheme: scheme, Host: store.bucket, Path: store.prefix, RawQuery: query}
@@ -169,7 +165,9 @@ func (s *S3) putWithMetadata(ctx context.Context, key string, metadata map[strin
 	// The uploader allocates a whole part, which most objects do not fill.
 	var start bytes.Buffer
 	if _, err = io.CopyN(&start, reader, partBytes); err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure of write.
-		_, err = clients.upload.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), Metadata: metadata, Body: bytes.NewReader(start.Bytes())})
+		_, err = clients.api.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &s.bucket, Key: aws.String(s.prefix + key), Metadata: metadata, Body: bytes.NewReader(start.Bytes()),
+		})
 	} else if err == nil {
 		_, err = clients.uploader.UploadObject(ctx, &transfermanager.UploadObjectInput{
 			Bucket: &s.bucket, Key: aws.String(s.prefix + key), Metadata: metadata, Body: io.MultiReader(&start, failureReader{reader}),
@@ -194,7 +192,7 @@ func (s *S3) Replace(ctx context.Context, key string, previous, content []byte) 
 	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)}
 	var current *s3.GetObjectOutput // nil if the object is absent
 	compare := func() (isWritten bool, err error) {
-		current, err = clients.upload.GetObject(ctx, &s3.GetObjectInput{Bucket: input.Bucket, Key: input.Key})
+		current, err = clients.api.GetObject(ctx, &s3.GetObjectInput{Bucket: input.Bucket, Key: input.Key})
 		if getErrorCode(err) == "NoSuchKey" {
 			return compareContent(nil, previous, content)
 		} else if err != nil {
@@ -204,7 +202,7 @@ func (s *S3) Replace(ctx context.Context, key string, previous, content []byte) 
 	}
 	put := func(options ...func(*s3.Options)) error {
 		input.Body = bytes.NewReader(content)
-		_, err := clients.upload.PutObject(ctx, input, options...)
+		_, err := clients.api.PutObject(ctx, input, options...)
 		return err
 	}
 	isWritten, err := compare()
@@ -262,7 +260,7 @@ func (s *S3) List(ctx context.Context, directory string, visit func(string, int6
 	if directory != "" {
 		prefix += directory + "/"
 	}
-	for pages := s3.NewListObjectsV2Paginator(clients.upload, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix}); pages.HasMorePages(); {
+	for pages := s3.NewListObjectsV2Paginator(clients.api, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
 			return s.describeError("list", directory+"/", err)
@@ -282,7 +280,7 @@ func (s *S3) Delete(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	_, err = clients.upload.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
+	_, err = clients.api.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
 	if err != nil && getErrorCode(err) != "NoSuchKey" { // Google reports an absent object.
 		return s.describeError("delete", key, err)
 	}

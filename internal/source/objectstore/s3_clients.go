@@ -25,18 +25,15 @@ import (
 const (
 	defaultRegion = "us-east-1"
 	// setupTimeout bounds the search for credentials and for the bucket's region.
-	setupTimeout = 20 * time.Second
-	// requestTimeout bounds a request with a body of at most partBytes.
-	requestTimeout = 5 * time.Minute
+	setupTimeout = 2 * httpclient.StallTimeout
 	// anonymousLifetime is how long the absence of credentials is believed. An instance role may have failed only briefly.
-	anonymousLifetime = 5 * time.Minute
+	anonymousLifetime = 5 * httpclient.LongStallTimeout
 )
 
 type s3Clients struct {
-	// api has no timeout, for downloads of any size. upload has requestTimeout.
-	api, upload *s3.Client
-	uploader    *transfermanager.Client
-	expiry      time.Time // zero unless no credentials were found
+	api      *s3.Client
+	uploader *transfermanager.Client
+	expiry   time.Time // zero unless no credentials were found
 }
 
 // s3Connection holds the clients of one or more prefixes of a bucket.
@@ -100,7 +97,8 @@ func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
 	// Many compatible servers reject the newer checksums. Uploads have Content-MD5, and all content has hashes of its own.
 	settings.RequestChecksumCalculation, settings.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
 	settings.Region = cmp.Or(settings.Region, defaultRegion)
-	clients, policy := new(s3Clients), &retryPolicy{timeout: s.RetryTimeout, gate: s.RetryGate, region: settings.Region, loadSettings: s.loadSettings}
+	clients := new(s3Clients)
+	policy := &retryPolicy{timeout: s.RetryTimeout, stallTimeout: s.StallTimeout, region: settings.Region, loadSettings: s.loadSettings}
 	policy.google = session
 	if !s.isGoogle && !s.parameters.Has(anonymousParameter) {
 		switch _, err := settings.Credentials.Retrieve(ctx); {
@@ -117,6 +115,7 @@ func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
 		if endpoint := s.parameters.Get(endpointParameter); endpoint != "" {
 			options.BaseEndpoint = &endpoint
 		}
+		options.HTTPClient = &httpclient.Client{Sender: settings.HTTPClient, StallTimeout: s.StallTimeout, Breaker: new(httpclient.Breaker)}
 		options.UsePathStyle = options.BaseEndpoint != nil
 		options.APIOptions = append(options.APIOptions, addContentMD5, func(stack *middleware.Stack) error {
 			return adaptRequests(stack, session)
@@ -132,12 +131,7 @@ func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
 	case err == nil && !s.parameters.Has(regionParameter):
 		policy.adoptRegion(aws.ToString(output.BucketRegion))
 	}
-	options := clients.api.Options()
-	if buildable, ok := settings.HTTPClient.(*awshttp.BuildableClient); ok {
-		options.HTTPClient = buildable.WithTimeout(requestTimeout)
-	}
-	clients.upload = s3.New(options)
-	clients.uploader = transfermanager.New(clients.upload, func(options *transfermanager.Options) {
+	clients.uploader = transfermanager.New(clients.api, func(options *transfermanager.Options) {
 		options.PartSizeBytes, options.MultipartUploadThreshold, options.Concurrency = partBytes, partBytes, partConcurrency
 		options.RequestChecksumCalculation, options.FailTimeout = settings.RequestChecksumCalculation, setupTimeout
 	})

@@ -1,7 +1,6 @@
 package objectstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +11,6 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
-
-	"ledgersync/internal/platform/httpclient"
 )
 
 // Get implements Store.
@@ -45,13 +42,11 @@ func (r *objectReader) openBody() error {
 	if r.offset > 0 {
 		input.Range = aws.String(fmt.Sprintf("bytes=%d-", r.offset))
 	}
-	ctx, stall := httpclient.StartStallTimer(r.ctx, cmp.Or(r.store.StallTimeout, stallTimeout)+r.store.RetryTimeout)
-	output, err := clients.api.GetObject(ctx, input)
+	output, err := clients.api.GetObject(r.ctx, input)
 	if err != nil {
-		stall.Stop()
 		return r.store.describeError("read", r.key, err)
 	}
-	r.ReadCloser, r.entityTag, r.sizeBytes, r.hasAdvanced = stall.OwnBody(output.Body), output.ETag, r.offset+aws.ToInt64(output.ContentLength), false
+	r.ReadCloser, r.entityTag, r.sizeBytes, r.hasAdvanced = output.Body, output.ETag, r.offset+aws.ToInt64(output.ContentLength), false
 	return nil
 }
 

@@ -2,8 +2,8 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -21,13 +21,10 @@ import (
 )
 
 const (
-	defaultRetryTimeout = time.Minute
-	minRetryDelay       = 50 * time.Millisecond
-	maxRetryDelay       = 3 * time.Second
 	// maxCorrections bounds the attempts of one request that follow a change of region, credentials or clock offset.
 	maxCorrections = 3
 	// reloadInterval bounds the rate at which rejected credentials are loaded again.
-	reloadInterval = time.Second
+	reloadInterval = httpclient.MaxBackoff / 2
 )
 
 // credentialErrorCodes reject credentials that have expired or were replaced.
@@ -39,7 +36,7 @@ var regionName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9-]{0,62}$`)
 // waits; the policy ends that loop by time, and supplies each attempt's region and credentials.
 type retryPolicy struct {
 	timeout      time.Duration
-	gate         *httpclient.RetryGate
+	stallTimeout time.Duration
 	loadSettings func(context.Context) (aws.Config, error)
 	google       *googleSession // nil for an s3 URL
 
@@ -79,7 +76,9 @@ func (p *retryPolicy) configureClient(options *s3.Options) {
 	options.RetryMaxAttempts, options.Retryer = 0, retry.NewStandard(func(options *retry.StandardOptions) {
 		// The SDK's retry budget would end every request within seconds of throttling.
 		options.MaxAttempts, options.RateLimiter = math.MaxInt16, ratelimit.None
-		options.Backoff = retry.BackoffDelayerFunc(computeRetryDelay)
+		options.Backoff = retry.BackoffDelayerFunc(func(attempt int, _ error) (time.Duration, error) {
+			return httpclient.ComputeBackoff(attempt + 2), nil
+		})
 		options.Retryables = append(options.Retryables, retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusTooManyRequests: {}}})
 	})
 	options.EndpointResolverV2 = p
@@ -89,11 +88,6 @@ func (p *retryPolicy) configureClient(options *s3.Options) {
 		}
 		return stack.Finalize.Insert(middleware.FinalizeMiddlewareFunc("ClassifyAttempt", p.classifyAttempt), "Retry", middleware.After)
 	})
-}
-
-func computeRetryDelay(attempt int, _ error) (time.Duration, error) {
-	delay := min(minRetryDelay<<min(attempt, 10), maxRetryDelay)
-	return delay/2 + rand.N(delay/2), nil
 }
 
 func startRequest(ctx context.Context, input middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
@@ -110,15 +104,9 @@ func (e classifiedError) Unwrap() error        { return e.error }
 func (e classifiedError) RetryableError() bool { return e.isRetryable }
 
 func (p *retryPolicy) classifyAttempt(ctx context.Context, input middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
-	if err := p.gate.Wait(ctx); err != nil {
-		return middleware.FinalizeOutput{}, middleware.Metadata{}, classifiedError{err, false}
-	}
 	output, metadata, err := next.HandleFinalize(ctx, input)
 	if err == nil {
 		return output, metadata, nil
-	}
-	if response := getResponse(err); response != nil && (response.StatusCode == http.StatusTooManyRequests || response.StatusCode >= http.StatusInternalServerError) {
-		p.gate.RecordReply(response.StatusCode, httpclient.ParseRetryAfter(response.Header.Get("Retry-After"), time.Now()))
 	}
 	state := getRequestState(ctx)
 	if state.failingSince.IsZero() {
@@ -128,10 +116,18 @@ func (p *retryPolicy) classifyAttempt(ctx context.Context, input middleware.Fina
 	if p.correctRegion(state, err) || p.correctCredentials(ctx, state, err) || getErrorCode(err) == "RequestTimeTooSkewed" {
 		state.correctionCount++
 		err = classifiedError{err, state.correctionCount <= maxCorrections}
-	} else if ctx.Value(noRetriesKey{}) != nil || time.Since(state.failingSince) >= p.timeout {
+	} else if ctx.Value(noRetriesKey{}) != nil || p.isExhausted(state, err) {
 		err = classifiedError{err, false}
 	}
 	return output, metadata, err
+}
+
+// isExhausted reports whether a request whose attempt has failed with err may no longer be repeated.
+func (p *retryPolicy) isExhausted(state *requestState, err error) bool {
+	if errors.Is(err, httpclient.ErrStalled) && p.timeout < p.stallTimeout { // Another stall would far exceed the timeout.
+		return true
+	}
+	return time.Since(state.failingSince) >= p.timeout
 }
 
 // ResolveEndpoint implements s3.EndpointResolverV2 with the present region.

@@ -13,19 +13,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
 const (
 	// staleTimeout is how long the preferred endpoint may report no new ledger before the next one is preferred.
-	staleTimeout = 10 * time.Second
+	staleTimeout = httpclient.StallTimeout
 	// slowAnswerTimeout is how long a call to all endpoints waits for the others after one has answered.
-	slowAnswerTimeout = 500 * time.Millisecond
-	// lateAnswerTimeout is how long the calls to those others then continue in the background.
-	lateAnswerTimeout = 10 * time.Second
+	// The calls to those continue in the background for staleTimeout.
+	slowAnswerTimeout = staleTimeout / 20
 	// For rateLimitMemory after every endpoint has refused a request for its rate, polls are limitedPollInterval apart.
-	rateLimitMemory     = time.Minute
-	limitedPollInterval = 3 * time.Second
+	rateLimitMemory     = httpclient.LongStallTimeout
+	limitedPollInterval = rateLimitMemory / 20
 )
 
 // Client calls the endpoints of one network. It is safe for concurrent use.
@@ -276,7 +276,7 @@ func callAll[Result any](ctx context.Context, c *Client, call func(context.Conte
 	defer func() {
 		detachFromCaller()
 		detachFromClient := context.AfterFunc(c.background, func() { cancel(nil) })
-		time.AfterFunc(lateAnswerTimeout, func() { detachFromClient(); cancel(nil) })
+		time.AfterFunc(staleTimeout, func() { detachFromClient(); cancel(nil) })
 	}()
 	results, failures := make([]Result, len(c.endpoints)), make([]error, len(c.endpoints))
 	endedIndexes := make(chan int, len(c.endpoints))

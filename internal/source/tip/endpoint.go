@@ -19,7 +19,6 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/platform/httpclient"
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -27,13 +26,13 @@ const (
 	// maxReplyBytes bounds one reply. A ledger of the public network takes a few MiB.
 	maxReplyBytes = 256 << 20
 	// defaultStallTimeout is how long a call may receive nothing.
-	defaultStallTimeout = 5 * time.Second
+	defaultStallTimeout = httpclient.StallTimeout / 2
 	// maxMessageCharacters bounds the endpoint's text in an error.
 	maxMessageCharacters = 300
 	// maxRateLimitWait is how long one call waits in all while the endpoint asks to retry later.
-	maxRateLimitWait = 10 * time.Second
+	maxRateLimitWait = httpclient.StallTimeout
 	// defaultRetryDelay applies to a 429 without Retry-After.
-	defaultRetryDelay = time.Second
+	defaultRetryDelay = httpclient.MaxBackoff / 2
 )
 
 // endpoint calls one URL. It is safe for concurrent use. Its errors name it by
@@ -71,8 +70,7 @@ type endpoint struct {
 	failsOnlyGetNetwork atomic.Bool
 	// unreadAnchor is a newest ledger that GetLatestAnchor has not considered yet, or nil.
 	unreadAnchor atomic.Pointer[chain.Anchor]
-	// retryTime is the time before which the endpoint has asked for no request.
-	retryTime atomic.Pointer[time.Time]
+	breaker      httpclient.Breaker
 }
 
 func newEndpoint(rawURL string) (*endpoint, error) {
@@ -85,11 +83,10 @@ func newEndpoint(rawURL string) (*endpoint, error) {
 	httpClient := &http.Client{Transport: transport, CheckRedirect: httpclient.RequireSameOrigin}
 	c := &endpoint{url: rawURL, address: parsed, name: httpclient.GetOrigin(parsed), httpClient: httpClient, stallTimeout: defaultStallTimeout}
 	c.pageSizer.size, c.pageSizer.maxSize = MaxPageLedgers, MaxPageLedgers
-	c.retryTime.Store(new(time.Time))
 	return c, nil
 }
 
-func (c *endpoint) getRetryDelay() time.Duration { return time.Until(*c.retryTime.Load()) }
+func (c *endpoint) getRetryDelay() time.Duration { return time.Until(c.breaker.GetRetryAfterTime()) }
 
 // errRateLimited reports a reply that asks for a later retry.
 var errRateLimited = errors.New("the endpoint limits the request rate")
@@ -148,8 +145,13 @@ func (c *endpoint) callMethod(ctx context.Context, method string, parameters, re
 
 // waitForRetryTime returns errRateLimited unless a request may be sent, by deadline and before another endpoint can answer.
 func (c *endpoint) waitForRetryTime(ctx context.Context, method string, deadline time.Time) error {
-	if delay := c.getRetryDelay(); delay > 0 && (delay > time.Until(deadline) || c.hasAlternative() || !wait.Sleep(ctx, delay)) {
-		return fmt.Errorf("%s at network %s: %w until %s", method, c.name, errRateLimited, c.retryTime.Load().UTC().Format(time.RFC3339))
+	maxWait := time.Until(deadline)
+	if c.hasAlternative() {
+		maxWait = 0
+	}
+	if c.breaker.WaitForRetryAfter(ctx, maxWait) != nil {
+		retryTime := c.breaker.GetRetryAfterTime().UTC().Format(time.RFC3339)
+		return fmt.Errorf("%s at network %s: %w until %s", method, c.name, errRateLimited, retryTime)
 	}
 	return nil
 }
@@ -157,7 +159,7 @@ func (c *endpoint) waitForRetryTime(ctx context.Context, method string, deadline
 // hasAlternative reports whether another endpoint that is not known to fail accepts a request sooner.
 func (c *endpoint) hasAlternative() bool {
 	return slices.ContainsFunc(c.siblings, func(other *endpoint) bool {
-		return !other.isFailing.Load() && other.retryTime.Load().Before(*c.retryTime.Load())
+		return !other.isFailing.Load() && other.breaker.GetRetryAfterTime().Before(c.breaker.GetRetryAfterTime())
 	})
 }
 
@@ -168,9 +170,7 @@ func (c *endpoint) recordOutcome(err error) {
 }
 
 func (c *endpoint) attemptCall(ctx context.Context, method string, parameters, result any) error {
-	ctx, stall := httpclient.StartStallTimer(ctx, c.stallTimeout)
-	defer stall.Stop()
-	err := c.exchangeMessages(ctx, stall, method, parameters, result)
+	err := c.exchangeMessages(ctx, method, parameters, result)
 	if err == nil {
 		return nil
 	}
@@ -180,7 +180,7 @@ func (c *endpoint) attemptCall(ctx context.Context, method string, parameters, r
 	return fmt.Errorf("%s at network %s: %w", method, c.name, err)
 }
 
-func (c *endpoint) exchangeMessages(ctx context.Context, stall *httpclient.StallTimer, method string, parameters, result any) error {
+func (c *endpoint) exchangeMessages(ctx context.Context, method string, parameters, result any) error {
 	body, err := json.Marshal(struct {
 		Version    string `json:"jsonrpc"`
 		ID         int    `json:"id"`
@@ -195,20 +195,20 @@ func (c *endpoint) exchangeMessages(ctx context.Context, stall *httpclient.Stall
 		return c.redactError(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := c.httpClient.Do(request)
+	response, err := (&httpclient.Client{Sender: c.httpClient, Address: c.address, StallTimeout: c.stallTimeout}).Do(request)
 	if err != nil {
-		return c.redactError(err)
+		return err
 	}
 	defer response.Body.Close()
 	delay := httpclient.ParseRetryAfter(response.Header.Get("Retry-After"), time.Now())
 	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable && delay > 0 {
 		// The jitter keeps the processes that share one limit from retrying at the same moment.
-		c.retryTime.Store(new(time.Now().Add(cmp.Or(delay, defaultRetryDelay) + rand.N(defaultRetryDelay/2))))
+		c.breaker.RecordRetryAfter(response.StatusCode, cmp.Or(delay, defaultRetryDelay)+rand.N(defaultRetryDelay/2))
 		return fmt.Errorf("HTTP status %d: %w", response.StatusCode, errRateLimited)
 	}
-	content, err := io.ReadAll(io.LimitReader(stall.MonitorBody(response.Body), maxReplyBytes+1))
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes+1))
 	if err != nil {
-		return c.redactError(err)
+		return err
 	}
 	if len(content) > maxReplyBytes {
 		return fmt.Errorf("the reply exceeds %d bytes", maxReplyBytes)

@@ -8,19 +8,20 @@ import (
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
 const (
 	// passphraseRetryInterval separates the checks of an endpoint that does not offer getNetwork.
-	passphraseRetryInterval = time.Minute
+	passphraseRetryInterval = httpclient.LongStallTimeout
 	// maxPassphraseFailures is the number of failures of getNetwork, while another method answers, after which it counts as not offered.
 	maxPassphraseFailures = 8
 	// maxLatestStep is the largest change of an endpoint's newest ledger that needs no new check of its passphrase.
 	// The node soon reaches a foreign ledger within that distance, and its hash then refutes it.
 	maxLatestStep = chain.CheckpointLedgers
 	// siblingTimeout bounds the wait for the newest ledger of another endpoint in a comparison.
-	siblingTimeout = 2 * time.Second
+	siblingTimeout = relayDelay
 )
 
 // hashCheck is the comparison of an endpoint without getNetwork with its siblings. It is immutable.

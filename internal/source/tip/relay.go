@@ -12,7 +12,7 @@ import (
 )
 
 // relayDelay is how long a route may give no response before the next one races it. Three routes start within defaultStallTimeout.
-const relayDelay = 2 * time.Second
+const relayDelay = defaultStallTimeout * 2 / 5
 
 var (
 	// relayedHeaders are the only headers that a relay passes on, in either direction.

@@ -3,19 +3,18 @@ package nodeclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
 	"ledgersync/internal/platform/httpclient"
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -23,14 +22,10 @@ import (
 
 const (
 	// DefaultRetryTimeout outlasts a coordinator failover or the restart of a store.
-	DefaultRetryTimeout = 30 * time.Second
-	// DefaultStallTimeout is the default of Client.StallTimeout.
-	DefaultStallTimeout = time.Minute
+	DefaultRetryTimeout = 3 * httpclient.StallTimeout
 
 	maxReplyBytes = 512 << 20
 	maxErrorBytes = 4 << 10
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
 )
 
 // Client is a node's client. It is safe for concurrent use. A copy shares the
@@ -40,14 +35,16 @@ type Client struct {
 	// it fails with a network error or a status of 429, 502, 503 or 504. It starts
 	// again after an attempt that has received more of the body than every earlier one.
 	RetryTimeout time.Duration
-	// StallTimeout fails an attempt that receives nothing for this long.
+	// StallTimeout fails an attempt that receives nothing for this long, or less than StallBytes in one read.
 	StallTimeout time.Duration
+	StallBytes   int
 	// AcceptsUnprovenMerges sends archive.AcceptUnprovenMergesHeader.
 	AcceptsUnprovenMerges bool
 
 	baseURL *url.URL
 	token   string
 	http    *http.Client
+	breaker *httpclient.Breaker
 }
 
 // New returns the client of the node at an http or https URL, which may have a
@@ -60,7 +57,7 @@ func New(nodeURL, token string) (*Client, error) {
 	transport := httpclient.NewTransport()
 	transport.ReadBufferSize = 64 << 10
 	return &Client{
-		RetryTimeout: DefaultRetryTimeout, StallTimeout: DefaultStallTimeout,
+		RetryTimeout: DefaultRetryTimeout, StallTimeout: httpclient.LongStallTimeout, breaker: new(httpclient.Breaker),
 		baseURL: baseURL, token: token, http: &http.Client{Transport: transport, CheckRedirect: httpclient.ConfineCredentials},
 	}, nil
 }
@@ -73,8 +70,6 @@ type StatusError struct {
 	StatusCode int    `json:"-"`
 	Code       string `json:"code"`
 	Message    string `json:"message"`
-	// RetryAfter is the delay that the reply states, or 0.
-	RetryAfter time.Duration `json:"-"`
 }
 
 func (e *StatusError) Error() string {
@@ -99,7 +94,7 @@ var errTruncatedJSON = errors.New("it is truncated")
 
 // readStatusError decodes a reply that has failed. A proxy's message may quote the URL.
 func (c *Client) readStatusError(response *http.Response) *StatusError {
-	failure := &StatusError{StatusCode: response.StatusCode, RetryAfter: httpclient.ParseRetryAfter(response.Header.Get("Retry-After"), time.Now())}
+	failure := &StatusError{StatusCode: response.StatusCode}
 	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(failure) // A proxy's body need not be JSON.
 	failure.Message = httpclient.HideAllButOrigin(failure.Message, c.baseURL)
 	return failure
@@ -114,37 +109,63 @@ func (c *Client) Get(ctx context.Context, path string, consume func(body io.Read
 
 // send is Get for any method that is safe to repeat. content is JSON, or nil.
 func (c *Client) send(ctx context.Context, method, path string, content []byte, consume func(body io.Reader) error) error {
+	var maxReceivedBytes int64
+	err := httpclient.Retry(ctx, c.RetryTimeout, func() httpclient.Attempt {
+		body, _, err := c.openBody(ctx, method, path, content)
+		if err != nil {
+			status, isStatus := errors.AsType[*StatusError](err)
+			return httpclient.Attempt{Err: err, IsTransient: !isStatus || status.IsTransient()}
+		}
+		defer body.Close()
+		observed := &observedBody{Reader: body}
+		if err = consume(observed); err != nil && observed.err != nil {
+			err = observed.err
+		}
+		hasAdvanced := observed.receivedBytes > maxReceivedBytes
+		maxReceivedBytes = max(maxReceivedBytes, observed.receivedBytes)
+		return httpclient.Attempt{Err: err, IsTransient: observed.err != nil || errors.Is(err, errTruncatedJSON), HasAdvanced: hasAdvanced}
+	})
+	if err == nil || err == ctx.Err() { //nolint:errorlint // Retry returns it as it is.
+		return err
+	}
+	path, query, _ := strings.Cut(path, "?")
+	route := url.URL{Path: "/" + strings.TrimPrefix(path, "/"), RawQuery: query}
+	return fmt.Errorf("%s %s%s: %w", method, strings.TrimRight(httpclient.GetDisplayURL(c.baseURL), "/"), &route, err)
+}
+
+// observedBody counts the bytes of a reply, and keeps the failure of its connection.
+type observedBody struct {
+	io.Reader
+	receivedBytes int64
+	err           error
+}
+
+func (b *observedBody) Read(buffer []byte) (int, error) {
+	count, err := b.Reader.Read(buffer)
+	b.receivedBytes += int64(count)
+	if !errors.Is(err, io.EOF) {
+		b.err = cmp.Or(b.err, err)
+	}
+	return count, err
+}
+
+// Open sends one request without a body, and returns the body of a successful
+// reply with its size, which is -1 if unknown. It does not retry.
+func (c *Client) Open(ctx context.Context, method, path string) (body io.ReadCloser, sizeBytes int64, err error) {
+	return c.openBody(ctx, method, path, nil)
+}
+
+func (c *Client) openBody(ctx context.Context, method, path string, content []byte) (io.ReadCloser, int64, error) {
 	path, query, _ := strings.Cut(path, "?")
 	target := c.baseURL.JoinPath(path)
 	target.RawQuery = query
-	var deadline time.Time
-	var maxReceivedBytes int64
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		isTransient, err := c.attemptRequest(ctx, method, target.String(), content, func(body io.Reader) error {
-			counted := &io.LimitedReader{R: body, N: math.MaxInt64}
-			err := consume(counted)
-			if receivedBytes := math.MaxInt64 - counted.N; receivedBytes > maxReceivedBytes {
-				maxReceivedBytes, deadline = receivedBytes, time.Time{}
-			}
-			return err
-		})
-		if err == nil {
-			return nil
-		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(c.RetryTimeout)
-		}
-		if !isTransient || !time.Now().Before(deadline) {
-			route := url.URL{Path: "/" + strings.TrimPrefix(path, "/"), RawQuery: query}
-			return fmt.Errorf("%s %s%s: %w", method, strings.TrimRight(httpclient.GetDisplayURL(c.baseURL), "/"), &route, err)
-		}
-		if !wait.Sleep(ctx, delay) {
-			return ctx.Err()
-		}
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), bytes.NewReader(content))
+	if err != nil {
+		return nil, 0, httpclient.RedactError(err, c.baseURL)
 	}
-}
-
-func (c *Client) setHeaders(request *http.Request) {
+	if content != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
 	request.Header.Set(archive.AcceptClearedMergesHeader, "true")
 	if c.AcceptsUnprovenMerges {
 		request.Header.Set(archive.AcceptUnprovenMergesHeader, "true")
@@ -152,33 +173,25 @@ func (c *Client) setHeaders(request *http.Request) {
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
-}
-
-func (c *Client) attemptRequest(ctx context.Context, method, target string, content []byte, consume func(io.Reader) error) (isTransient bool, err error) {
-	ctx, stall := httpclient.StartStallTimer(ctx, c.StallTimeout)
-	defer stall.Stop()
-	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(content))
-	if err != nil {
-		return false, err
+	var failure *StatusError
+	client := httpclient.Client{Sender: c.http, Address: c.baseURL, StallTimeout: c.StallTimeout, StallBytes: c.StallBytes, Breaker: c.breaker}
+	// A node states 1 s in each 503 of its own, which may concern one file. A lost segment would otherwise delay all others.
+	client.IgnoresRetryAfter = func(response *http.Response) bool {
+		failure = c.readStatusError(response)
+		return failure.StatusCode == http.StatusServiceUnavailable && failure.Code != "" && response.Header.Get("Retry-After") == "1"
 	}
-	if content != nil {
-		request.Header.Set("Content-Type", "application/json")
-	}
-	c.setHeaders(request)
-	response, err := c.http.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
-		return true, httpclient.RedactError(err, c.baseURL)
+		return nil, 0, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, response.ContentLength, nil
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		failure := c.readStatusError(response)
-		return failure.IsTransient(), failure
+	if failure == nil {
+		failure = c.readStatusError(response)
 	}
-	body := stall.MonitorBody(response.Body)
-	if err = consume(body); err != nil && body.Err != nil {
-		return true, body.Err
-	}
-	return errors.Is(err, errTruncatedJSON), err
+	return nil, 0, failure
 }
 
 // GetJSON decodes the reply to path into reply.
