@@ -1,5 +1,7 @@
 # Admitting queries by bytes
 
+Spills, aborts and waiting growth were replaced by [replies without a grant](paged-replies.md).
+
 **Problem.** At 1,000 transactions a ledger, ordinary clients exhausted a store: 16 clients paging history took it to 4.7 GiB,
 2,000 slow readers of `/v1/ledgers` to 7.5 GiB, 200 slow readers of `getLedgers` held every page slot, and 1,100 idle connections
 took the descriptors that the sync needed. Five semaphores counted requests, and a request's memory varies a thousandfold.

@@ -18,7 +18,6 @@ import (
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/machine"
-	"ledgersync/internal/platform/spill"
 	"ledgersync/internal/query"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"
@@ -102,7 +101,7 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations, RequestMemoryBytes: queryBytes,
 			ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
 				handler := query.NewHandler(source, query.Options{
-					BearerToken: access.Token, CloneHandler: cloneHandler, CORSOrigins: access.CORSOrigins, MemoryBytes: queryBytes, SpillSpace: spill.NewSpace(source),
+					BearerToken: access.Token, CloneHandler: cloneHandler, CORSOrigins: access.CORSOrigins, MemoryBytes: queryBytes,
 				})
 				return endpoint.Serve(ctx, queryListener, access.Certificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))
 			},

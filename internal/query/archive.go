@@ -1,10 +1,13 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,13 +31,16 @@ func (h *Handler) serveArchive(ctx context.Context, writer *replyWriter, request
 }
 
 func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, request *http.Request) error {
+	if remaining, isResumed := writer.resumePoint.(fileRange); isResumed {
+		return h.resumeArchiveFile(ctx, writer, remaining)
+	}
 	requestedPath := request.PathValue("path")
 	file, err := h.resolveArchivePath(ctx, requestedPath)
 	if err != nil {
 		return err
 	}
 	// A download may outlast the request timeout. Each read and each write is bounded.
-	content, err := h.backend.OpenArchiveFile(request.Context(), file, selectAccess(request))
+	content, err := h.backend.OpenArchiveFile(removeTimeout(ctx), file, selectAccess(request))
 	if err != nil {
 		return err
 	}
@@ -48,7 +54,6 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 				reader.ErrUnavailable, file.Checkpoint, content.UnprovenCause)
 		}
 	}
-	writer.Resize(scanBatchBytes + content.MemoryBytes)
 
 	header := writer.Header()
 	header.Set("Content-Type", "application/gzip")
@@ -63,19 +68,78 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 		}
 		header.Set("Cache-Control", scope+", max-age=31536000, immutable")
 	}
-	if content.ReadSeeker == nil {
-		if writer.WriteHeader(http.StatusOK); request.Method != http.MethodHead && content.WriteStream(writer) != nil {
-			panic(http.ErrAbortHandler)
-		}
+	if content.ReadSeeker != nil {
+		return serveSeekableFile(ctx, writer, request, file, content)
+	}
+	if request.Method == http.MethodHead {
 		return nil
 	}
-	header.Set("ETag", fmt.Sprintf(`"%s-%d"`, path.Base(file.Path()), content.SizeBytes))
-	if strings.Contains(request.Header.Get("Range"), ",") {
-		// Each range may cost a call to another store. A server may answer with the whole file.
-		request = request.Clone(request.Context())
-		request.Header.Del("Range")
+	if err := writer.continueAsStream(ctx, scanBatchBytes+content.MemoryBytes); err != nil {
+		return err
 	}
-	http.ServeContent(uncachedErrorWriter{writer}, request, "", time.Time{}, content)
+	return content.WriteStream(writer)
+}
+
+// fileRange is the part of an archive file that remains to be sent.
+type fileRange struct {
+	file                     archive.File
+	fileBytes                int64
+	firstOffset, limitOffset int64
+}
+
+// serveSeekableFile lets http.ServeContent evaluate the conditions and the range, and writes the body itself, so that it can be resumed.
+func serveSeekableFile(ctx context.Context, writer *replyWriter, request *http.Request, file archive.File, content *reader.File) error {
+	writer.Header().Set("ETag", fmt.Sprintf(`"%s-%d"`, path.Base(file.Path()), content.SizeBytes))
+	head := request.Clone(ctx)
+	head.Method = http.MethodHead
+	if strings.Contains(head.Header.Get("Range"), ",") {
+		head.Header.Del("Range") // Each range may cost a call to another store. A server may answer with the whole file.
+	}
+	http.ServeContent(uncachedErrorWriter{writer}, head, "", time.Time{}, content)
+	if request.Method == http.MethodHead || writer.statusCode >= http.StatusMultipleChoices {
+		return nil
+	}
+	offset, seekErr := content.Seek(0, io.SeekCurrent)
+	sizeBytes, parseErr := strconv.ParseInt(writer.Header().Get("Content-Length"), 10, 64)
+	if err := cmp.Or(seekErr, parseErr); err != nil {
+		return err
+	}
+	return writeFileRange(ctx, writer, content, fileRange{file, content.SizeBytes, offset, offset + sizeBytes})
+}
+
+func (h *Handler) resumeArchiveFile(ctx context.Context, writer *replyWriter, remaining fileRange) error {
+	content, err := h.backend.OpenArchiveFile(removeTimeout(ctx), remaining.file, reader.AccessRandom)
+	if err != nil {
+		return err
+	}
+	if content.SizeBytes != remaining.fileBytes {
+		return errReplyChanged
+	}
+	if _, err := content.Seek(remaining.firstOffset, io.SeekStart); err != nil {
+		return err
+	}
+	return writeFileRange(ctx, writer, content, remaining)
+}
+
+func writeFileRange(ctx context.Context, writer *replyWriter, content *reader.File, remaining fileRange) error {
+	if current := getAttempt(ctx); content.MemoryBytes > 0 {
+		current.grant.Resize(scanBatchBytes + content.MemoryBytes)
+	} else { // A file on the disk holds no memory, and to open it again could take another derivation.
+		current.releaseGrant()
+		writer.isUnbuffered = true
+	}
+	buffer := make([]byte, min(pageBytes, remaining.limitOffset-remaining.firstOffset))
+	for remaining.firstOffset < remaining.limitOffset {
+		writer.setResumePoint(remaining)
+		block := buffer[:min(pageBytes, remaining.limitOffset-remaining.firstOffset)]
+		if _, err := io.ReadFull(content, block); err != nil {
+			return err
+		}
+		if err := writer.writeStored(block); err != nil {
+			return err
+		}
+		remaining.firstOffset += int64(len(block))
+	}
 	return nil
 }
 

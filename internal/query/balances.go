@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"sync"
 	"time"
 
 	jsonv1 "github.com/go-json-experiment/json/v1"
@@ -85,32 +84,31 @@ func parseBalancesRequest(request *http.Request, content []byte) (addresses []st
 func (h *Handler) serveBalances(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
 	defer cancel()
-	content, grant, err := h.readBody(ctx, writer, request, maxBalanceBodyBytes, func() {})
-	releaseBody := func() {}
-	if grant != nil {
-		grant.Resize(int64(cap(content)))
-		releaseBody = sync.OnceFunc(grant.Release)
-	}
-	defer releaseBody()
+	content, grant, err := h.readBody(ctx, writer, request, maxBalanceBodyBytes)
+	defer grant.Release()
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
-	h.serveAdmitted(writer, request, costOfBulkReads, func(ctx context.Context, writer *replyWriter, request *http.Request) error {
-		releaseBody() // costOfBulkReads covers it.
-		reply, err := h.getBalances(ctx, request, content)
+	var addresses []string
+	var parameters url.Values
+	h.serveAdmitted(writer, request, costOfBulkReads, func(ctx context.Context, writer *replyWriter, request *http.Request) (err error) {
+		if addresses == nil { // Later attempts need only the parsed body.
+			grant.Release() // costOfBulkReads covers it.
+			if addresses, parameters, err = parseBalancesRequest(request, content); err != nil {
+				return err
+			}
+			content = nil
+		}
+		reply, err := h.getBalances(ctx, addresses, parameters)
 		if err == nil {
-			writeJSON(encodedWriter{writer}, http.StatusOK, reply)
+			writeJSON(writer, http.StatusOK, reply)
 		}
 		return err
 	})
 }
 
-func (h *Handler) getBalances(ctx context.Context, request *http.Request, content []byte) (any, error) {
-	addresses, parameters, err := parseBalancesRequest(request, content)
-	if err != nil {
-		return nil, err
-	}
+func (h *Handler) getBalances(ctx context.Context, addresses []string, parameters url.Values) (_ any, err error) {
 	accounts := make([][32]byte, len(addresses))
 	for index, address := range addresses {
 		if accounts[index], err = parseAccountID(address); err != nil {
@@ -193,9 +191,12 @@ func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, e
 	// takes about as long as all before it. A small first one has no timeout, so that a short page always advances.
 	batchContext, deadline := ctx, time.Now().Add(h.options.RequestTimeout/2)
 	if limit <= maxBulkReads {
-		batchContext = removeTimeout(ctx, request)
+		batchContext = removeTimeout(ctx)
 	}
-	for searchedCount := 0; len(reply.Holders) < limit && searchedCount < maxRowCount && (searchedCount == 0 || time.Now().Before(deadline)); batchContext = ctx {
+	for searchedCount := 0; len(reply.Holders) < limit && searchedCount < maxRowCount; batchContext = ctx {
+		if searchedCount > 0 && isPageExpired(ctx, deadline) {
+			break
+		}
 		batchSize := min(max(limit-len(reply.Holders), searchedCount), maxRowCount)
 		candidates, err := h.backend.SearchHolders(batchContext, asset, after, reply.Ledger, batchSize)
 		if err == nil && len(candidates) == 0 && after == (index.Holder{}) {
@@ -206,6 +207,7 @@ func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, e
 			lines, err = h.readHolders(batchContext, asset, candidates, reply.Ledger)
 		}
 		if err != nil && searchedCount > 0 && ctx.Err() != nil {
+			expirePage(ctx)
 			break
 		} else if err != nil {
 			return nil, err

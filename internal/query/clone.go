@@ -5,9 +5,6 @@ import (
 	"net/http"
 )
 
-// costOfFileTransfer is that of the buffers with which a store sends or relays a stored file.
-var costOfFileTransfer = memoryCost{sizeBytes: 512 << 10}
-
 // cloneParameters holds the query parameters of each route of Options.CloneHandler.
 var cloneParameters = map[string][]string{
 	"/v1/clone/manifest": nil,
@@ -17,7 +14,7 @@ var cloneParameters = map[string][]string{
 	"/v1/clone/backup":   {"from", "to", "location", "local"},
 }
 
-// addCloneRoutes puts Options.CloneHandler behind the token and the memory budget.
+// addCloneRoutes puts Options.CloneHandler behind the token. It holds only the buffers with which it sends or relays a file.
 func (h *Handler) addCloneRoutes() {
 	if h.options.CloneHandler == nil {
 		return
@@ -27,11 +24,12 @@ func (h *Handler) addCloneRoutes() {
 		if value := request.Form.Get("local"); value != "" && value != "true" {
 			return newArgumentError("local is %.40q, expected true or no such parameter", value)
 		}
+		defer writer.recoverHeadAbort()
 		h.options.CloneHandler.ServeHTTP(writer, request)
 		return nil
 	}
-	h.handleAdmitted("/v1/clone/", costOfFileTransfer, serve)
+	h.handleAdmitted("/v1/clone/", costOfStatus, serve)
 	for path, names := range cloneParameters {
-		h.handleAdmitted(path, costOfFileTransfer, serve, names...)
+		h.handleAdmitted(path, costOfStatus, serve, names...)
 	}
 }

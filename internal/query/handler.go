@@ -18,7 +18,6 @@ import (
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/admission"
-	"ledgersync/internal/platform/spill"
 	"ledgersync/internal/query/statuspage"
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/stellar/archive"
@@ -87,8 +86,6 @@ type Options struct {
 	MaxPageBytes int
 	// MemoryBytes is the budget of all requests in progress. The default is GetDefaultMemoryBytes.
 	MemoryBytes int64
-	// SpillSpace, if not nil, holds the replies and bodies of slow clients while memory is short. Otherwise they are aborted.
-	SpillSpace *spill.Space
 	// CORSOrigins lists the origins, or "*", that may call /rpc from a browser.
 	CORSOrigins []string
 }
@@ -103,7 +100,7 @@ type Handler struct {
 	genesisEntry atomic.Pointer[[]byte] // computed on first use
 	shadows      segment.ShadowCache
 
-	memory, statusMemory, bodyMemory *admission.Budget
+	memory, streamMemory, bodyMemory, parserMemory *admission.Budget
 }
 
 // NewHandler returns the API over backend.
@@ -113,8 +110,8 @@ func NewHandler(backend Backend, options Options) *Handler {
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())
 	h := &Handler{
 		backend: backend, options: options, mux: http.NewServeMux(),
-		memory:       admission.NewBudget(options.MemoryBytes),
-		statusMemory: admission.NewBudget(statusMemoryBytes), bodyMemory: admission.NewBudget(bodyMemoryBytes),
+		memory: admission.NewBudget(options.MemoryBytes), streamMemory: admission.NewBudget(options.MemoryBytes),
+		bodyMemory: admission.NewBudget(bodyMemoryBytes), parserMemory: admission.NewBudget(bodyMemoryBytes),
 	}
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
 	h.handleJSON("GET /v1/watermark", costOfStatus, h.getWatermark)
@@ -203,13 +200,4 @@ func (h *Handler) requireMeta(query string) error {
 		return newArgumentError("%s needs ledger meta, which a node synced with --engine none does not have", query)
 	}
 	return err
-}
-
-// getSyncedWatermark returns the linearizable watermark, or an error if no ledger is synced.
-func (h *Handler) getSyncedWatermark(ctx context.Context) (chain.Watermark, error) {
-	reply, err := h.backend.GetWatermark(ctx)
-	if err == nil && reply.Watermark.Ledger == 0 {
-		err = newNotSyncedError("no ledger is synced yet")
-	}
-	return reply.Watermark, err
 }

@@ -120,7 +120,7 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 		return reply, nil
 	}
 
-	ctx = removeTimeout(ctx, httpRequest)
+	ctx = removeTimeout(ctx)
 	page := transactionPage{handler: h, limit: pageLimit{request.limit, h.options.MaxPageBytes}, Transactions: reply.Transactions}
 	var ledgerCount int
 	// It reads as many ledgers at once as the page is likely to need.
@@ -143,7 +143,7 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 			return nil, err
 		}
 		// Any number of candidates may lack a match, so a page also ends by time.
-		if page.NextCursor == nil && time.Now().After(deadline) && matches.sequence != chain.Sequence(request.cursor.LedgerSequence) {
+		if page.NextCursor == nil && isPageExpired(ctx, deadline) && matches.sequence != chain.Sequence(request.cursor.LedgerSequence) {
 			page.NextCursor = new(formatLedgerEndCursor(matches.sequence, request.order))
 		}
 		if page.NextCursor != nil {

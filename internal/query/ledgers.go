@@ -1,7 +1,6 @@
 package query
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -30,30 +29,23 @@ type ledgerReply struct {
 	converter        *ledgermeta.Converter // holds coreMeta until write, unless that is the ledger's own
 }
 
-// write encodes the XDR while it sends it, so that a slow client holds only the ledger, which the cache may share.
-// Write errors are ignored: they occur only if the client has gone.
+// write encodes the XDR while it sends it. The writer keeps any error.
 func (r *ledgerReply) write(writer *replyWriter) {
 	defer r.converter.Release()
 	fields := []itemField{
 		{name: "header_xdr", value: r.ledger.Header}, {name: "transactions_xdr", value: r.ledger.Transactions},
 		{name: "results_xdr", value: r.ledger.Results}, {name: "meta_xdr", value: r.coreMeta},
 	}
-	writer.Resize(requestBytes + writeBlockBytes + r.ledger.GetMemoryBytes() + int64(r.converter.GetBufferBytes()))
 	startJSON(writer, http.StatusOK)
-	buffered := pageBuffers.Get().(*bufio.Writer)
-	buffered.Reset(writer)
 	object, _ := jsonreply.Marshal(r)
-	_, _ = buffered.Write(bytes.TrimSuffix(object, []byte("}")))
+	_, _ = writer.Write(bytes.TrimSuffix(object, []byte("}")))
 	for _, field := range fields {
 		if field.value == nil {
 			field.value, field.isJSON = []byte("null"), true
 		}
-		field.write(buffered)
+		field.write(writer)
 	}
-	_, _ = buffered.WriteString("}\n")
-	_ = buffered.Flush()
-	buffered.Reset(nil)
-	pageBuffers.Put(buffered)
+	_, _ = writer.Write([]byte("}\n"))
 }
 
 func (h *Handler) getLedger(ctx context.Context, request *http.Request) (any, error) {

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"os"
-	"time"
+	"sync"
 
 	"ledgersync/internal/platform/admission"
-	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
@@ -17,16 +15,12 @@ import (
 const (
 	minDefaultMemoryBytes = 128 << 20
 	maxDefaultMemoryBytes = 4 << 30
-	// statusMemoryBytes is the separate budget of the requests with costOfStatus, which no query delays.
-	statusMemoryBytes = 64 << 20
 	// requestBytes is the memory of a request that reads no ledger.
 	requestBytes = 64 << 10
 	// scanBatchBytes is what the backend holds beside one ledger while it reads consecutive ledgers.
 	scanBatchBytes = 1 << 20
 	// pageExpansion is the memory of a page of transactions over its XDR: a copy, its decoded form, and the JSON of both in a growing buffer.
 	pageExpansion = 6
-	// writeBlockBytes is the part of a reply whose write the budget times.
-	writeBlockBytes = 128 << 10
 )
 
 // GetDefaultMemoryBytes returns the default of Options.MemoryBytes: an eighth of the memory, from 128 MiB to 4 GiB.
@@ -41,9 +35,12 @@ type memoryCost struct {
 	// parallelReadCount is the number of further ledgers that it reads concurrently.
 	parallelReadCount int64
 	sizeBytes         int64
+	// isStream is true for a reply that cannot be resumed. It keeps its memory while the client reads, from a budget that no query needs.
+	isStream bool
 }
 
 var (
+	// costOfStatus is that of a request which holds no more than about a page. It needs no grant, so no query delays it.
 	costOfStatus = memoryCost{}
 	// costOfLedger is that of one ledger and its encoding.
 	costOfLedger = memoryCost{ledgerCount: 3}
@@ -52,21 +49,6 @@ var (
 	// costOfParallelReads is that of maxParallelReads ledgers and a page.
 	costOfParallelReads = memoryCost{ledgerCount: 2, parallelReadCount: maxParallelReads}
 )
-
-// replyWriter is the response of an admitted request. The budget may spill or abort it if it is read slowly.
-type replyWriter struct {
-	http.ResponseWriter
-	*admission.Grant
-	handler *Handler
-	cost    memoryCost
-	// hasExactSize is true once Resize has replaced cost.
-	hasExactSize bool
-	// isHead is true if net/http discards the body, of which it has been given discardedBytes.
-	isHead         bool
-	discardedBytes int
-}
-
-type replyWriterKey struct{}
 
 // computeBytes returns a cost for the largest ledger that the store has read so far.
 func (h *Handler) computeBytes(cost memoryCost) int64 {
@@ -77,64 +59,141 @@ func (h *Handler) computeBytes(cost memoryCost) int64 {
 	return sizeBytes
 }
 
-// admitRequest waits for the memory of a request until ctx ends. The caller must call Release on the result.
-func (h *Handler) admitRequest(ctx context.Context, writer http.ResponseWriter, cost memoryCost) (*replyWriter, error) {
-	budget := h.memory
-	if cost == costOfStatus {
-		budget = h.statusMemory
+// attempt is one run of the producer of a reply, or of a response in an RPC batch.
+type attempt struct {
+	handler *Handler
+	// untimedContext ends with the attempt, and not with the request timeout.
+	untimedContext context.Context
+	cost           memoryCost
+	inputs         *recordedInputs
+
+	// mutex guards the fields below, since a request reads ledgers concurrently.
+	mutex sync.Mutex
+	grant *admission.Grant // nil for costOfStatus, and after the end
+	// neededBytes is not 0 if the attempt has outgrown its grant. The next one waits for that much.
+	neededBytes int64
+}
+
+type attemptKey struct{}
+
+var errOutgrown = errors.New("the request needs a larger grant")
+
+func getAttempt(ctx context.Context) *attempt { return ctx.Value(attemptKey{}).(*attempt) }
+
+// acquireGrant waits for the memory of the attempt, and for at least minBytes, until ctx ends.
+func (a *attempt) acquireGrant(ctx context.Context, minBytes int64) (err error) {
+	if a.cost == costOfStatus {
+		return nil
+	}
+	h, budget := a.handler, a.handler.memory
+	if a.cost.isStream {
+		budget = h.streamMemory
 	}
 	// A request that takes more than a quarter of the budget would exclude others.
-	for cost.parallelReadCount > 1 && h.computeBytes(cost) > h.options.MemoryBytes/4 {
-		cost.parallelReadCount--
+	for a.cost.parallelReadCount > 1 && h.computeBytes(a.cost) > h.options.MemoryBytes/4 {
+		a.cost.parallelReadCount--
 	}
-	grant, err := budget.Acquire(ctx, h.computeBytes(cost), func() { setWriteDeadline(writer, time.Now()) })
-	if err != nil {
-		return nil, newUnavailableError("%v", err)
+	if a.grant, err = budget.Acquire(ctx, max(h.computeBytes(a.cost), minBytes)); err != nil {
+		return newUnavailableError("%v", err)
 	}
-	h.allowSpill(ctx, grant)
-	return &replyWriter{ResponseWriter: writer, Grant: grant, handler: h, cost: cost}, nil
+	return nil
 }
 
-// allowSpill lets the budget free grant by moving the reply to the request of ctx to the disk.
-func (h *Handler) allowSpill(ctx context.Context, grant *admission.Grant) {
-	grant.SetSpill(func() bool { return endpoint.SpillReply(ctx, h.options.SpillSpace) })
+func (a *attempt) releaseGrant() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.grant.Release()
+	a.grant = nil
 }
 
-// bindContext returns the context in which reserveMemory charges this request.
-func (w *replyWriter) bindContext(ctx context.Context) context.Context {
-	return context.WithValue(ctx, replyWriterKey{}, w)
+// produce appends the output of write to the reply. It calls write again, with more memory or once the client has read a
+// page, until that is whole. After an error the reply has none of that output, or the connection is aborted.
+// ctx bounds the time to the first byte; the client may then take any time, and each read of the backend is bounded.
+func (w *replyWriter) produce(ctx context.Context, cost memoryCost, write func(context.Context) error) error {
+	w.resetResumePoint(nil)
+	startOffset, inputs, minBytes := w.getOffset(), new(recordedInputs), int64(0)
+	for {
+		inputs.rewind(w.getOffset() > startOffset)
+		if inputs.isReplaying {
+			ctx = w.request.Context()
+		}
+		current := &attempt{handler: w.handler, cost: cost, inputs: inputs}
+		err := current.acquireGrant(ctx, minBytes)
+		if err == nil {
+			err = w.runAttempt(ctx, current, write)
+		}
+		cost = current.cost
+		minBytes = max(minBytes, current.neededBytes)
+		switch {
+		case w.sendErr != nil:
+			return w.sendErr
+		case errors.Is(w.attemptErr, errSlowClient):
+			w.attemptErr = nil
+		case current.neededBytes > 0 && err != nil:
+		case err == nil && w.isSkipping, w.attemptErr != nil:
+			w.truncate(startOffset)
+			return errReplyChanged
+		case err != nil:
+			w.truncate(startOffset)
+			return err
+		default:
+			return nil
+		}
+	}
 }
 
-// removeTimeout returns ctx, the context of an admitted request, without the request timeout. It is for a scan
+// runAttempt calls write, releases its grant, and then waits for a client that is behind.
+func (w *replyWriter) runAttempt(ctx context.Context, current *attempt, write func(context.Context) error) error {
+	defer w.waitForClient()
+	defer current.releaseGrant()
+	untimedContext, cancel := context.WithCancel(context.WithValue(w.request.Context(), attemptKey{}, current))
+	defer cancel()
+	current.untimedContext = untimedContext
+	w.isUnbuffered = current.cost == costOfStatus || current.cost.isStream
+	w.startAttempt()
+	return write(context.WithValue(ctx, attemptKey{}, current))
+}
+
+// continueAsStream moves the request of ctx to the budget of streams. If it must wait for that, it fails, and is called again there.
+func (w *replyWriter) continueAsStream(ctx context.Context, sizeBytes int64) error {
+	current := getAttempt(ctx)
+	if current.cost.isStream {
+		return nil
+	}
+	current.cost = memoryCost{sizeBytes: sizeBytes, isStream: true}
+	current.releaseGrant()
+	if current.grant = w.handler.streamMemory.TryAcquire(sizeBytes); current.grant == nil {
+		current.neededBytes = sizeBytes
+		return errOutgrown
+	}
+	w.isUnbuffered = true
+	return nil
+}
+
+// removeTimeout returns ctx, the context of an attempt, without the request timeout. It is for a scan
 // that must advance on a slow store: each of its reads is bounded, and it ends its page after a time of its own.
-func removeTimeout(ctx context.Context, request *http.Request) context.Context {
-	return context.WithValue(request.Context(), replyWriterKey{}, ctx.Value(replyWriterKey{}))
-}
+func removeTimeout(ctx context.Context) context.Context { return getAttempt(ctx).untimedContext }
 
 // limitParallelReads returns count, or the fewer concurrent reads that the request of ctx was admitted for.
 func limitParallelReads(ctx context.Context, count int) int {
-	if w, isAdmitted := ctx.Value(replyWriterKey{}).(*replyWriter); isAdmitted && w.cost.parallelReadCount > 0 {
-		return min(count, int(w.cost.parallelReadCount))
+	if admittedCount := getAttempt(ctx).cost.parallelReadCount; admittedCount > 0 {
+		return min(count, int(admittedCount))
 	}
 	return count
 }
 
-// reserveMemory waits until the request of ctx holds pageBytes beside its cost, which rises when the store reads a larger ledger.
-func reserveMemory(ctx context.Context, pageBytes int64) error {
-	w, isAdmitted := ctx.Value(replyWriterKey{}).(*replyWriter)
-	if !isAdmitted {
+// reserveMemory makes the request of ctx hold addedBytes beside its cost, which rises when the store reads a larger ledger.
+// If it would have to wait for them, it fails, and the next attempt waits instead.
+func reserveMemory(ctx context.Context, addedBytes int64) error {
+	current := getAttempt(ctx)
+	sizeBytes := current.handler.computeBytes(current.cost) + addedBytes
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	if current.grant == nil || current.grant.TryGrow(sizeBytes) {
 		return nil
 	}
-	sizeBytes := w.handler.computeBytes(w.cost) + pageBytes
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, w.handler.options.RequestTimeout)
-		defer cancel()
-	}
-	if err := w.Grow(ctx, sizeBytes); err != nil {
-		return newUnavailableError("%v", err)
-	}
-	return nil
+	current.neededBytes = max(current.neededBytes, sizeBytes+addedBytes) // A page that doubles needs few attempts.
+	return errOutgrown
 }
 
 // readLedger is Backend.ReadLedger within the memory of the request.
@@ -145,92 +204,21 @@ func (h *Handler) readLedger(ctx context.Context, sequence chain.Sequence) (*rea
 	return h.backend.ReadLedger(ctx, sequence)
 }
 
-// Resize states the memory that the request holds from now on.
-func (w *replyWriter) Resize(sizeBytes int64) {
-	w.hasExactSize = true
-	w.Grant.Resize(sizeBytes)
-}
+// serveFunc writes a reply, or its part from writer.resumePoint on. It may be called repeatedly, and must then write the same bytes.
+// ctx ends with the request timeout.
+type serveFunc func(ctx context.Context, writer *replyWriter, request *http.Request) error
 
-func setWriteDeadline(writer http.ResponseWriter, deadline time.Time) {
-	_ = http.NewResponseController(writer).SetWriteDeadline(deadline) // fails only without a connection
-}
-
-// Unwrap serves http.ResponseController.
-func (w *replyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-func (w *replyWriter) Write(data []byte) (writtenBytes int, err error) {
-	if w.isHeadComplete() {
-		return 0, http.ErrBodyNotAllowed
-	}
-	if w.isHead {
-		w.discardedBytes += len(data)
-	}
-	if !w.hasExactSize { // A stream may have reached larger ledgers.
-		w.Grant.Resize(w.handler.computeBytes(w.cost))
-	}
-	for len(data) > 0 && err == nil {
-		if w.IsAborted() {
-			return writtenBytes, os.ErrDeadlineExceeded
-		}
-		var count int
-		w.TimeWrite(func() { count, err = w.ResponseWriter.Write(data[:min(len(data), writeBlockBytes)]) })
-		writtenBytes, data = writtenBytes+count, data[count:]
-	}
-	return writtenBytes, err
-}
-
-// isHeadComplete reports whether net/http has fixed the header of a reply to HEAD. It never fails a write of that body.
-func (w *replyWriter) isHeadComplete() bool { return w.discardedBytes > writeBlockBytes }
-
-// recoverHeadAbort, when deferred, keeps a stream that Write has ended for HEAD from aborting the connection.
-func (w *replyWriter) recoverHeadAbort() {
-	if !w.isHeadComplete() {
-		return
-	}
-	value := recover()
-	if err, _ := value.(error); value != nil && !errors.Is(err, http.ErrAbortHandler) {
-		panic(value)
-	}
-}
-
-// Release returns the memory. If the reply was aborted it ends the handler, so
-// that the client cannot take a partial reply for a whole one.
-func (w *replyWriter) Release() {
-	if w.Grant.Release(); w.IsAborted() {
-		panic(http.ErrAbortHandler)
-	}
-}
-
-// encodedWriter is for an encoder that writes a whole reply at once, when the request holds nothing else.
-type encodedWriter struct{ *replyWriter }
-
-func (w encodedWriter) Write(data []byte) (int, error) {
-	w.Resize(requestBytes + int64(cap(data)))
-	return w.replyWriter.Write(data)
-}
-
-// handleAdmitted adds a route that holds memory of the budget while it runs. ctx
-// ends with the request timeout; a streamed reply uses the request's context instead.
-// serve returns an error only if it has written nothing.
-func (h *Handler) handleAdmitted(pattern string, cost memoryCost,
-	serve func(ctx context.Context, writer *replyWriter, request *http.Request) error, names ...string) {
+// handleAdmitted adds a route that holds memory of the budget while it computes.
+func (h *Handler) handleAdmitted(pattern string, cost memoryCost, serve serveFunc, names ...string) {
 	h.handle(pattern, func(writer http.ResponseWriter, request *http.Request) { h.serveAdmitted(writer, request, cost, serve) }, names...)
 }
 
 // serveAdmitted answers one request of a route of handleAdmitted.
-func (h *Handler) serveAdmitted(writer http.ResponseWriter, request *http.Request, cost memoryCost, serve func(context.Context, *replyWriter, *http.Request) error) {
+func (h *Handler) serveAdmitted(output http.ResponseWriter, request *http.Request, cost memoryCost, serve serveFunc) {
 	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
 	defer cancel()
-	admitted, err := h.admitRequest(ctx, writer, cost)
-	if err == nil {
-		defer admitted.Release()
-		admitted.isHead = request.Method == http.MethodHead
-		defer admitted.recoverHeadAbort()
-		err = serve(admitted.bindContext(ctx), admitted, request)
-	}
-	if err != nil {
-		writeError(writer, err)
-	}
+	writer := h.newReplyWriter(output, request)
+	writer.finish(writer.produce(ctx, cost, func(ctx context.Context) error { return serve(ctx, writer, request) }))
 }
 
 // handleJSON adds a route whose reply is computed within the request timeout and then encoded.
@@ -240,7 +228,7 @@ func (h *Handler) handleJSON(pattern string, cost memoryCost, getReply func(cont
 		if ledger, isLedger := reply.(*ledgerReply); isLedger && err == nil {
 			ledger.write(writer)
 		} else if err == nil {
-			writeJSON(encodedWriter{writer}, http.StatusOK, reply)
+			writeJSON(writer, http.StatusOK, reply)
 		}
 		return err
 	}, names...)

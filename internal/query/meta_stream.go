@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"io"
 	"net/http"
 
 	"ledgersync/internal/stellar/archive"
@@ -13,7 +12,7 @@ import (
 const maxStreamedLedgers = 1 << 17
 
 // serveMeta streams the LedgerCloseMeta of a range as XDR records, in stellar-core's stream format.
-func (h *Handler) serveMeta(_ context.Context, writer *replyWriter, request *http.Request) (err error) {
+func (h *Handler) serveMeta(ctx context.Context, writer *replyWriter, request *http.Request) (err error) {
 	parameters := request.Form
 	var ledgers chain.Range
 	if ledgers.First, err = parseSequence("from", parameters.Get("from")); err != nil {
@@ -28,14 +27,22 @@ func (h *Handler) serveMeta(_ context.Context, writer *replyWriter, request *htt
 	if err := h.requireMeta("ledger meta"); err != nil {
 		return err
 	}
+	if next, isResumed := writer.resumePoint.(chain.Sequence); isResumed {
+		ledgers.First = next
+	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
 	// The stream may outlast the request timeout. Each read and each write is bounded.
-	return writeDelimitedStream(writer, request, http.Header{"Content-Type": {"application/octet-stream"}}, func(output io.Writer) error {
-		for ledger, err := range h.readCoreLedgers(request.Context(), ledgers) {
+	return writer.writeDelimitedStream(func(output resumableWriter) error {
+		for ledger, err := range h.readCoreLedgers(removeTimeout(ctx), ledgers) {
+			if err == nil {
+				output.setResumePoint(ledger.Sequence)
+				err = reserveMemory(ctx, 0)
+			}
 			if err == nil {
 				_, err = output.Write(archive.AppendRecordMark(nil, len(ledger.coreMeta)))
 			}
 			if err == nil {
-				_, err = output.Write(ledger.coreMeta)
+				err = output.writeStored(ledger.coreMeta)
 			}
 			if err != nil {
 				return err

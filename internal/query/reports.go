@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -17,7 +16,7 @@ import (
 )
 
 // costOfAudit is that of one page of the audit report's long lists.
-var costOfAudit = memoryCost{sizeBytes: 16 << 20}
+var costOfAudit = memoryCost{sizeBytes: 16 << 20, isStream: true}
 
 func (h *Handler) addReportRoutes() {
 	h.handleAdmitted("GET /v1/audit", costOfAudit, h.serveAudit)
@@ -36,9 +35,8 @@ func (h *Handler) servePage(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h *Handler) serveAudit(_ context.Context, writer *replyWriter, request *http.Request) error {
-	return writeStream(writer, http.Header{"Content-Type": {"application/json"}}, func(output io.Writer) error {
-		return h.backend.WriteAuditReport(request.Context(), output)
-	})
+	startJSON(writer, http.StatusOK)
+	return h.backend.WriteAuditReport(request.Context(), writer)
 }
 
 func (h *Handler) getTimeline(ctx context.Context, _ *http.Request) (any, error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 
 	"github.com/creachadair/jrpc2"
@@ -75,57 +74,45 @@ type rpcResponse struct {
 
 // serveRPC parses requests with jrpc2 but writes the responses itself, because
 // the library's HTTP bridge parses and encodes each result again.
-func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request) {
+func (h *Handler) serveRPC(output http.ResponseWriter, httpRequest *http.Request) {
 	ctx, cancel := context.WithTimeout(httpRequest.Context(), h.options.RequestTimeout)
 	defer cancel()
-	body, grant, err := h.readRPCBody(ctx, writer, httpRequest)
-	if grant != nil && err != nil {
-		grant.Release()
-	} else if grant != nil { // A slow reader must lose this memory too.
-		h.allowSpill(ctx, grant)
-		timed := &replyWriter{ResponseWriter: writer, Grant: grant, hasExactSize: true}
-		defer timed.Release()
-		writer = timed
-	}
+	body, err := h.readRPCBody(ctx, output, httpRequest)
 	if err != nil {
-		writeError(writer, err)
+		writeError(output, err)
 		return
 	}
 	if body.err != nil {
-		writeJSON(writer, http.StatusOK, rpcResponse{Version: jrpc2.Version, Error: convertToRPCError(body.err)})
+		writeJSON(output, http.StatusOK, rpcResponse{Version: jrpc2.Version, Error: convertToRPCError(body.err)})
 		return
 	}
 
 	// Responses are written one by one, so a batch holds the memory of one method.
-	// Write errors mean that the client has gone, which also cancels ctx.
-	isBatch, responseCount := body.isBatch, 0
-	startResponse := func() {
-		separator := ","
-		if responseCount++; responseCount == 1 {
-			startJSON(writer, http.StatusOK)
-			separator = "["
-		}
-		if isBatch {
-			_, _ = io.WriteString(writer, separator)
-		}
-	}
+	writer, responseCount := h.newReplyWriter(output, httpRequest), 0
 	for _, request := range body.requests {
-		if request.ID != "" || request.Error != nil { // a notification has no effect on a read-only server
-			h.serveRPCMethod(ctx, writer, request, startResponse)
+		if request.ID == "" && request.Error == nil { // a notification has no effect on a read-only server
+			continue
 		}
+		if responseCount++; responseCount > 1 {
+			writer.appendText(",")
+		} else if startJSON(writer, http.StatusOK); body.isBatch {
+			writer.appendText("[")
+		}
+		h.serveRPCMethod(ctx, writer, request)
 	}
 	if responseCount == 0 {
 		writer.WriteHeader(http.StatusNoContent)
-	} else if isBatch {
-		_, _ = io.WriteString(writer, "]\n")
+	} else if body.isBatch {
+		writer.appendText("]\n")
 	}
+	writer.finish(writer.sendErr)
 }
 
-// serveRPCMethod writes one response, after it has called startResponse exactly once.
-func (h *Handler) serveRPCMethod(ctx context.Context, writer http.ResponseWriter, request *jrpc2.ParsedRequest, startResponse func()) {
-	response := &rpcResponse{Version: jrpc2.Version}
+// serveRPCMethod writes one response.
+func (h *Handler) serveRPCMethod(ctx context.Context, writer *replyWriter, request *jrpc2.ParsedRequest) {
+	var id json.RawMessage
 	if request.ID != "" {
-		response.ID = json.RawMessage(request.ID)
+		id = json.RawMessage(request.ID)
 	}
 	method, isKnown := rpcMethods[request.Method]
 	var err error
@@ -139,31 +126,29 @@ func (h *Handler) serveRPCMethod(ctx context.Context, writer http.ResponseWriter
 	case method.needsMeta:
 		err = h.requireMeta(request.Method)
 	}
-	var admitted *replyWriter
 	if request.Method == rpc.GetLedgersMethodName && bytes.Contains(request.Params, []byte(rpc.FormatJSON)) {
 		method.cost.ledgerCount += jsonExpansion
 	}
 	method.cost.sizeBytes += max(parameterExpansion*int64(len(request.Params))-requestBytes, 0)
 	if err == nil {
-		admitted, err = h.admitRequest(ctx, writer, method.cost)
-	}
-	if err == nil {
-		defer admitted.Release()
-		ctx, writer = admitted.bindContext(ctx), encodedWriter{admitted}
-		if method.call != nil {
-			response.Result, err = method.call(h, ctx, request.Params)
-		} else if err = method.writePage(h, ctx, request.Params, &rpcPage{
-			writer: admitted, id: response.ID, startResponse: startResponse,
-			listName: method.listName, limit: pageLimit{defaultPageSize, h.options.MaxPageBytes},
-		}); err == nil {
-			return
+		page := &rpcPage{
+			writer: writer, timeout: ctx, id: id, listName: method.listName, limit: pageLimit{defaultPageSize, h.options.MaxPageBytes},
 		}
+		err = writer.produce(ctx, method.cost, func(ctx context.Context) error {
+			if method.call == nil {
+				return method.writePage(h, ctx, request.Params, page)
+			}
+			result, err := method.call(h, ctx, request.Params)
+			if err != nil {
+				return err
+			}
+			return jsonreply.Write(writer, rpcResponse{Version: jrpc2.Version, ID: id, Result: result})
+		})
 	}
 	if err != nil {
-		response.Result, response.Error = nil, convertToRPCError(err)
+		encoded, _ := jsonreply.Marshal(rpcResponse{Version: jrpc2.Version, ID: id, Error: convertToRPCError(err)})
+		writer.appendText(string(encoded) + "\n")
 	}
-	startResponse()
-	_ = jsonreply.Write(writer, response)
 }
 
 // convertToRPCError puts the code of the /v1/ API in the data of an error that has one.

@@ -5,18 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"sync/atomic"
-	"time"
 
 	"github.com/creachadair/jrpc2"
-
-	"ledgersync/internal/platform/admission"
 )
 
 const (
 	maxBatchRequests = 100
-	// parsedRequestBytes is the memory of a parsed element of a batch beside its text.
-	parsedRequestBytes = 256
 	// parserExpansion is the memory of the parser over the size of a body, which may be an object of many short keys.
 	parserExpansion = 32
 	// parameterExpansion is the memory of decoded parameters over their size, as for a list of empty filters.
@@ -47,25 +41,19 @@ func parseRPCBody(content []byte) (body rpcBody) {
 	return body
 }
 
-// readRPCBody reads and parses a body within bodyMemory. The caller must release a grant that is not nil, also after an error.
-func (h *Handler) readRPCBody(ctx context.Context, writer http.ResponseWriter, request *http.Request) (body rpcBody, grant *admission.Grant, err error) {
-	var isParsed atomic.Bool
-	content, grant, err := h.readBody(ctx, writer, request, maxRequestBodyBytes, func() {
-		if isParsed.Load() {
-			setWriteDeadline(writer, time.Now())
-		}
-	})
+// readRPCBody reads and parses a body. The result is no larger than the body, and holds no grant.
+func (h *Handler) readRPCBody(ctx context.Context, writer http.ResponseWriter, request *http.Request) (rpcBody, error) {
+	content, bodyGrant, err := h.readBody(ctx, writer, request, maxRequestBodyBytes)
+	defer bodyGrant.Release()
 	if err != nil {
-		return body, grant, err
-	} else if grant == nil {
-		return parseRPCBody(content), nil, nil
+		return rpcBody{}, err
 	}
-	sizeBytes := int64(len(content))
-	if err := grant.Grow(ctx, parserExpansion*sizeBytes); err != nil {
-		return body, grant, newUnavailableError("%v", err)
+	if sizeBytes := parserExpansion * int64(len(content)); sizeBytes > requestBytes {
+		parserGrant, err := h.parserMemory.Acquire(ctx, sizeBytes)
+		if err != nil {
+			return rpcBody{}, newUnavailableError("%v", err)
+		}
+		defer parserGrant.Release()
 	}
-	body = parseRPCBody(content)
-	isParsed.Store(true)
-	grant.Resize(bodyExpansion*sizeBytes + parsedRequestBytes*int64(len(body.requests)))
-	return body, grant, nil
+	return parseRPCBody(content), nil
 }

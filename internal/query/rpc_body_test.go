@@ -37,15 +37,15 @@ func (b stalledBody) Read([]byte) (int, error) {
 
 func TestLargeRPCBodiesAreReadWithinABudgetThatSmallOnesBypass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler, prefix := query.NewHandler(blockedAuditBackend{}, query.Options{}), strings.Repeat(" ", 64<<10)
+		handler, prefix := query.NewHandler(blockedAuditBackend{}, query.Options{}), strings.Repeat(" ", query.PageBytes+1)
 		ctx, cancel := context.WithCancel(t.Context())
 		var readCount atomic.Int32
 		for range 200 {
 			body := io.MultiReader(strings.NewReader(prefix), stalledBody{ctx, &readCount})
 			go handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/rpc", body))
 		}
-		if synctest.Wait(); readCount.Load() < 1 || readCount.Load() > 64 {
-			t.Errorf("expected 1 to 64 bodies in memory, actual %d", readCount.Load())
+		if synctest.Wait(); readCount.Load() < 1 || readCount.Load() > 129 {
+			t.Errorf("expected 1 to 129 bodies beyond their first page, actual %d", readCount.Load())
 		}
 		if reply := serveRequest(ctx, handler, http.MethodPost, "/rpc", `{"jsonrpc":"2.0","id":1,"method":"getHealth"}`); !strings.Contains(reply.Body.String(), `"healthy"`) {
 			t.Errorf("getHealth: expected healthy, actual %s", reply.Body)
@@ -55,41 +55,17 @@ func TestLargeRPCBodiesAreReadWithinABudgetThatSmallOnesBypass(t *testing.T) {
 	})
 }
 
-// stalledReader is a client whose replies block until their write deadline is set or ctx ends.
-type stalledReader struct {
-	http.ResponseWriter
-	ctx    context.Context
-	cancel context.CancelFunc
-}
-
-func (r stalledReader) Write([]byte) (int, error) {
-	<-r.ctx.Done()
-	return 0, r.ctx.Err()
-}
-
-func (r stalledReader) SetWriteDeadline(deadline time.Time) error {
-	if !deadline.IsZero() && !deadline.After(time.Now()) {
-		r.cancel()
-	}
-	return nil
-}
-
-func TestSlowReadersLoseTheMemoryOfTheirBodies(t *testing.T) {
+func TestSlowReadersHoldNoGrantForTheirBodies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := query.NewHandler(blockedAuditBackend{}, query.Options{})
 		body := strings.Repeat(" ", 500<<10) + `{"jsonrpc":"2.0","id":1,"method":"getHealth"}`
-		for range 45 {
-			ctx, cancel := context.WithCancel(t.Context())
-			go func() {
-				defer func() { _ = recover() }() // http.ErrAbortHandler
-				handler.ServeHTTP(stalledReader{httptest.NewRecorder(), ctx, cancel}, httptest.NewRequest(http.MethodPost, "/rpc", strings.NewReader(body)))
-			}()
+		for range 140 {
+			go readSlowly(handler, httptest.NewRequest(http.MethodPost, "/rpc", strings.NewReader(body)), func() { <-t.Context().Done() })
 			synctest.Wait()
 		}
 		if reply := serveRequest(t.Context(), handler, http.MethodPost, "/rpc", body); !strings.Contains(reply.Body.String(), `"healthy"`) {
 			t.Errorf("getHealth: expected healthy, actual %s", reply.Body)
 		}
-		time.Sleep(time.Minute)
 	})
 }
 

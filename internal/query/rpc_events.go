@@ -181,6 +181,9 @@ func (h *Handler) writeRPCEvents(ctx context.Context, request *rpc.GetEventsRequ
 	if ledgers.First < oldestLedger || ledgers.First > watermark.Ledger {
 		return jrpc2.Errorf(jrpc2.InvalidRequest, "startLedger must be within the ledger range: %d - %d", oldestLedger, watermark.Ledger)
 	}
+	if previous, isResumed := page.getResumeCursor(); isResumed {
+		search.cursor, ledgers.First = previous, chain.Sequence(previous.Ledger)
+	}
 	if search.cursor == getLedgerEndCursor(ledgers.First) {
 		ledgers.First++
 	}
@@ -204,7 +207,8 @@ func (h *Handler) writeRPCEvents(ctx context.Context, request *rpc.GetEventsRequ
 // searchEvents ends with the range, with a full page, or after half of the request
 // timeout, so that a long search without a match still returns its progress.
 func (h *Handler) searchEvents(ctx context.Context, search *eventSearch, candidates ledgerSet, remaining chain.Range) error {
-	for deadline := time.Now().Add(h.options.RequestTimeout / 2); remaining.Count() > 0 && time.Now().Before(deadline); {
+	deadline := time.Now().Add(h.options.RequestTimeout / 2)
+	for remaining.Count() > 0 && (search.page.writer.isSkipping || time.Now().Before(deadline)) {
 		next, err := candidates.seek(ctx, remaining)
 		if err != nil {
 			return err
@@ -214,7 +218,7 @@ func (h *Handler) searchEvents(ctx context.Context, search *eventSearch, candida
 			if err != nil {
 				return err
 			}
-			if hasRoom, err := search.writeMatches(ctx, ledger); !hasRoom {
+			if hasRoom, err := search.writeMatches(ledger); !hasRoom {
 				return err
 			}
 			next++
@@ -225,7 +229,7 @@ func (h *Handler) searchEvents(ctx context.Context, search *eventSearch, candida
 }
 
 // writeMatches writes the matching events of a ledger that follow the cursor. It reports whether the page takes more.
-func (s *eventSearch) writeMatches(ctx context.Context, ledger *reader.Ledger) (hasRoom bool, err error) {
+func (s *eventSearch) writeMatches(ledger *reader.Ledger) (hasRoom bool, err error) {
 	events, err := listLedgerEvents(ledger, s.networkID)
 	if err != nil {
 		return false, err
@@ -254,7 +258,8 @@ func (s *eventSearch) writeMatches(ctx context.Context, ledger *reader.Ledger) (
 		if s.formatter.err != nil {
 			return false, s.formatter.err
 		}
-		if s.cursor = event.id; !s.page.addItem(ctx, &info) {
+		s.cursor = event.id
+		if !s.page.addItem(s.cursor, &info) {
 			return false, nil
 		}
 	}

@@ -116,7 +116,10 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 	last := chain.Sequence(min(uint64(first)+uint64(page.limit.itemCount)-1, uint64(watermark.Ledger))) // below first at the tip
 	formatter := &xdrFormatter{isJSON: request.Format == rpc.FormatJSON}
 	var ledger *coreLedger
-	for ledger, err = range h.readCoreLedgers(ctx, chain.Range{First: first, Last: last}) {
+	for ledger, err = range h.readCoreLedgers(ctx, chain.Range{First: first + chain.Sequence(page.itemCount), Last: last}) {
+		if err == nil {
+			err = reserveMemory(ctx, 0)
+		}
 		if err != nil {
 			break
 		}
@@ -127,10 +130,8 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 			_, item.LedgerMetadataJSON = formatter.formatValue(xdrjson.LedgerCloseMeta, ledger.coreMeta)
 		} else {
 			fields = []itemField{{name: "headerXdr", value: ledger.Header}, {name: "metadataXdr", value: ledger.coreMeta}}
-			convertedBytes := 2 * ledger.converter.GetBufferBytes() // with the next ledger
-			page.writer.Resize(writeBlockBytes + scanBatchBytes + int64(len(ledger.Meta)+len(ledger.Results)+convertedBytes))
 		}
-		if err = formatter.err; err != nil || !page.addItem(ctx, &rpcLedger{LedgerInfo: item}, fields...) {
+		if err = formatter.err; err != nil || !page.addItem(rpc.Cursor{}, &rpcLedger{LedgerInfo: item}, fields...) {
 			break
 		}
 	}

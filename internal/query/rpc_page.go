@@ -1,40 +1,30 @@
 package query
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
-	"sync"
 
 	"github.com/creachadair/jrpc2"
-	"github.com/segmentio/asm/base64"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/platform/jsonreply"
 )
 
-var pageBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBlockBytes) }}
-
-// rpcPage streams the result of a paged method item by item. Once it has an item,
+// rpcPage streams the result of a paged method item by item, over all attempts. Once it has an item,
 // the request timeout only ends the page, whose cursor continues it.
-// Write errors are ignored: they occur only if the client has gone, which ends the context.
 type rpcPage struct {
 	writer *replyWriter
-	id     json.RawMessage
-	// startResponse is called before the first byte.
-	startResponse func()
+	// timeout ends with the request timeout, unlike the context of a later attempt.
+	timeout context.Context
+	id      json.RawMessage
 	// listName is the JSON name of the items.
 	listName string
-	limit    pageLimit
-
-	buffered  *bufio.Writer // nil before the first item
+	// limit.itemCount is that of the whole page.
+	limit     pageLimit
 	itemCount int
-	hasSent   bool
-	object    bytes.Buffer
 }
 
 // itemField is a field of an item that the page writes without a copy.
@@ -46,87 +36,69 @@ type itemField struct {
 }
 
 // write appends the field to an open JSON object that has one already.
-func (f itemField) write(output *bufio.Writer) {
-	_, _ = output.Write(append(append(append(output.AvailableBuffer(), `,"`...), f.name...), `":`...))
+func (f itemField) write(writer *replyWriter) {
+	_, _ = writer.Write([]byte(`,"` + f.name + `":`))
 	if f.isJSON {
-		_, _ = output.Write(f.value)
-	} else {
-		_ = output.WriteByte('"')
-		writeBase64(output, f.value)
-		_ = output.WriteByte('"')
+		_, _ = writer.Write(f.value)
+		return
 	}
+	_, _ = writer.Write(quoteText)
+	writer.writeBase64(f.value)
+	_, _ = writer.Write(quoteText)
 }
 
-// Write sends what buffered flushes.
-func (p *rpcPage) Write(data []byte) (int, error) {
-	if !p.hasSent {
-		p.hasSent = true
-		p.startResponse()
-	}
-	return p.writer.Write(data)
+var quoteText, objectEndText = []byte(`"`), []byte("}")
+
+// getResumeCursor returns the cursor at which this attempt must start, if an earlier one has written an item.
+func (p *rpcPage) getResumeCursor() (cursor rpc.Cursor, isResumed bool) {
+	cursor, isResumed = p.writer.resumePoint.(rpc.Cursor)
+	return cursor, isResumed
 }
 
-func (p *rpcPage) start() {
-	p.buffered = pageBuffers.Get().(*bufio.Writer)
-	p.buffered.Reset(p)
-	fmt.Fprintf(p.buffered, `{"jsonrpc":%q,"id":%s,"result":{%q:[`, jrpc2.Version, p.id, p.listName)
+func (p *rpcPage) formatStart() string {
+	return fmt.Sprintf(`{"jsonrpc":%q,"id":%s,"result":{%q:[`, jrpc2.Version, p.id, p.listName)
 }
 
-// addItem writes object, which encodes as a JSON object with at least one field,
-// extended by fields. It reports whether the page takes further items.
-func (p *rpcPage) addItem(ctx context.Context, object any, fields ...itemField) bool {
-	if p.object.Reset(); p.itemCount == 0 {
-		p.start()
-	} else {
-		p.object.WriteByte(',')
+// addItem writes object, which encodes as a JSON object with at least one field, extended by fields.
+// A later attempt resumes at cursor, which follows the item. It reports whether the page takes further items.
+func (p *rpcPage) addItem(cursor rpc.Cursor, object any, fields ...itemField) bool {
+	separator := ","
+	if p.itemCount == 0 {
+		separator = p.formatStart()
 	}
-	_ = jsonreply.Write(&p.object, object)
-	_, _ = p.buffered.Write(bytes.TrimSuffix(p.object.Bytes(), []byte("}\n")))
-	p.itemCount++
-	p.limit.addItem(p.object.Bytes())
+	encoded, _ := jsonreply.Marshal(object)
+	_, _ = p.writer.Write([]byte(separator))
+	_, _ = p.writer.Write(bytes.TrimSuffix(encoded, objectEndText))
+	sizeBytes := len(encoded)
 	for _, field := range fields {
-		field.write(p.buffered)
-		p.limit.sizeBytes -= len(field.value)
+		field.write(p.writer)
+		sizeBytes += len(field.value)
 	}
-	return p.buffered.WriteByte('}') == nil && !p.limit.isReached() && ctx.Err() == nil
+	if _, err := p.writer.Write(objectEndText); err != nil {
+		return false
+	}
+	p.writer.setResumePoint(cursor)
+	p.itemCount++
+	p.limit.sizeBytes -= sizeBytes
+	return p.itemCount < p.limit.itemCount && p.limit.sizeBytes > 0 && p.timeout.Err() == nil
 }
 
-// finish writes the fields of envelope, the SDK's response, whose first field is the
-// list and is empty. It returns readErr if nothing was sent, and otherwise aborts the reply for it.
+// finish writes the fields of envelope, the SDK's response, whose first field is the list and is empty.
 func (p *rpcPage) finish(ctx context.Context, envelope any, readErr error) error {
-	switch {
-	case readErr == nil, p.itemCount > 0 && ctx.Err() != nil:
-	case p.hasSent:
-		panic(http.ErrAbortHandler)
-	default:
+	if err := p.writer.getError(); err != nil {
+		return err
+	}
+	isEndedByTimeout := p.itemCount > 0 && ctx.Err() != nil
+	if readErr != nil && !isEndedByTimeout {
 		return readErr
 	}
 	if p.itemCount == 0 {
-		p.start()
+		p.writer.appendText(p.formatStart())
 	}
 	encoded, _ := jsonreply.Marshal(envelope)
 	_, afterItems, _ := bytes.Cut(encoded, []byte("[]"))
-	fmt.Fprintf(p.buffered, "]%s}\n", afterItems)
-	_ = p.buffered.Flush()
-	p.buffered.Reset(nil)
-	pageBuffers.Put(p.buffered)
+	p.writer.appendText(fmt.Sprintf("]%s}\n", afterItems))
 	return nil
-}
-
-// writeBase64 encodes content directly into the buffer of output, which keeps any error.
-func writeBase64(output *bufio.Writer, content []byte) {
-	for len(content) > 0 {
-		if output.Available() < 4 && output.Flush() != nil {
-			return
-		}
-		part := content[:min(len(content), output.Available()/4*3)]
-		encoded := output.AvailableBuffer()[:base64.StdEncoding.EncodedLen(len(part))]
-		base64.StdEncoding.Encode(encoded, part)
-		if _, err := output.Write(encoded); err != nil {
-			return
-		}
-		content = content[len(part):]
-	}
 }
 
 // applyPagination validates the parameters of getLedgers or getTransactions, sets the page's item limit and returns the cursor.

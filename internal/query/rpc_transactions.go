@@ -154,8 +154,13 @@ func (h *Handler) writeRPCTransactions(ctx context.Context, request *rpc.GetTran
 		}
 		first, skipCount = chain.Sequence(previous.LedgerSequence), int(previous.TransactionOrder)
 	}
+	last := min(first+maxScannedLedgers-1, watermark.Ledger)
+	if previous, isResumed := page.getResumeCursor(); isResumed {
+		first, skipCount = chain.Sequence(previous.Ledger), int(previous.Tx)
+	}
 	if first <= watermark.Ledger {
-		cursor, err = h.writeTransactionItems(ctx, page, &xdrFormatter{isJSON: request.Format == rpc.FormatJSON}, chain.Range{First: first, Last: min(first+maxScannedLedgers-1, watermark.Ledger)}, skipCount)
+		formatter := &xdrFormatter{isJSON: request.Format == rpc.FormatJSON}
+		cursor, err = h.writeTransactionItems(ctx, page, formatter, chain.Range{First: first, Last: last}, skipCount)
 	}
 	return page.finish(ctx, rpc.GetTransactionsResponse{
 		Transactions: []rpc.TransactionInfo{}, Cursor: cursor,
@@ -189,7 +194,7 @@ func (h *Handler) writeTransactionItems(ctx context.Context, page *rpcPage, form
 				return cursor, err
 			}
 			cursor = formatCursor(ledger.Sequence, index+1)
-			if !page.addItem(ctx, item, fields...) {
+			if !page.addItem(rpc.Cursor{Ledger: uint32(ledger.Sequence), Tx: uint32(index + 1)}, item, fields...) {
 				return cursor, nil
 			}
 		}

@@ -5,9 +5,9 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -300,17 +300,20 @@ func (h *Handler) serveStatement(ctx context.Context, writer *replyWriter, httpR
 	if err != nil {
 		return err
 	}
-	if ctx = removeTimeout(ctx, httpRequest); request.isCSV {
-		header := http.Header{
+	if ctx = removeTimeout(ctx); request.isCSV {
+		maps.Copy(writer.Header(), http.Header{
 			"Content-Type":        {"text/csv; charset=utf-8"},
 			"Content-Disposition": {fmt.Sprintf(`attachment; filename="statement-%s-%d-%d.csv"`, request.account, request.ledgers.First, request.ledgers.Last)},
 			"Ledgersync-Note":     request.listCSVNotes(),
+		})
+		if next, isResumed := writer.resumePoint.(chain.Sequence); isResumed {
+			request.start = next
 		}
-		return writeDelimitedStream(writer, httpRequest, header, func(output io.Writer) error { return h.writeStatementCSV(ctx, output, request) })
+		return writer.writeDelimitedStream(func(output resumableWriter) error { return h.writeStatementCSV(ctx, output, request) })
 	}
 	reply, err := h.readStatementPage(ctx, request)
 	if err == nil {
-		writeJSON(encodedWriter{writer}, http.StatusOK, reply)
+		writeJSON(writer, http.StatusOK, reply)
 	}
 	return err
 }
@@ -344,7 +347,7 @@ func (h *Handler) readStatementPage(ctx context.Context, request *statementReque
 		for index := range group.otherPayments {
 			reply.OtherPayments = append(reply.OtherPayments, formatter.FormatRecord(&group.otherPayments[index]))
 		}
-		isPageOver := ledgerCount >= maxStatementLedgers || len(reply.OtherPayments) >= request.limit || time.Now().After(deadline)
+		isPageOver := ledgerCount >= maxStatementLedgers || len(reply.OtherPayments) >= request.limit || isPageExpired(ctx, deadline)
 		if isPageOver && group.ledger <= reply.To {
 			reply.NextCursor = new(fmt.Sprintf(request.getCursorFormat(), reply.To, group.ledger+1, 0))
 			break
@@ -354,18 +357,26 @@ func (h *Handler) readStatementPage(ctx context.Context, request *statementReque
 	return reply, nil
 }
 
-// writeStatementCSV writes whole blocks, so that an error within the first can still be the reply.
-func (h *Handler) writeStatementCSV(ctx context.Context, output io.Writer, request *statementRequest) error {
-	formatter, text := statement.NewFormatter(request.account), statement.AppendCSVHeader(nil)
+// writeStatementCSV writes the rows from request.start on. A later attempt resumes at a ledger, as a cursor does.
+func (h *Handler) writeStatementCSV(ctx context.Context, output resumableWriter, request *statementRequest) error {
+	var text []byte
+	if request.start < request.ledgers.First {
+		text = statement.AppendCSVHeader(nil)
+	}
+	formatter := statement.NewFormatter(request.account)
 	for group, err := range h.readStatement(ctx, request) {
-		for index := 0; err == nil && index < len(group.rows); index++ {
-			if text = formatter.AppendCSV(text, &group.rows[index]); len(text) >= writeBlockBytes {
-				_, err = output.Write(text)
-				text = text[:0]
-			}
-		}
 		if err != nil {
 			return err
+		}
+		if len(group.rows) > 0 && len(text) == 0 {
+			output.setResumePoint(group.ledger)
+		}
+		for index := range group.rows {
+			text = formatter.AppendCSV(text, &group.rows[index])
+			if _, err := output.Write(text); err != nil {
+				return err
+			}
+			text = text[:0]
 		}
 	}
 	_, err := output.Write(text)

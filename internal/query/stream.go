@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"io"
-	"maps"
 	"net/http"
 	"strconv"
 )
@@ -12,43 +11,24 @@ import (
 // nginx sends upstream by default, the end of the connection ends both a whole and a broken reply.
 func supportsChunks(request *http.Request) bool { return request.ProtoAtLeast(1, 1) }
 
-// writeStream replies with header and the output of produce. It returns an error only if produce has
-// written nothing. A later error aborts the connection, so that no client takes a part for the whole.
-func writeStream(writer http.ResponseWriter, header http.Header, produce func(io.Writer) error) error {
-	stream := &replyStream{writer: writer, header: header}
-	err := produce(stream)
-	if err != nil && stream.isStarted {
-		panic(http.ErrAbortHandler)
-	}
-	return err
+// resumableWriter is the part of replyWriter that the producer of a stream uses.
+type resumableWriter interface {
+	io.Writer
+	writeStored(data []byte) error
+	setResumePoint(point any)
 }
 
-// writeDelimitedStream is writeStream for a format that does not mark its own end. Without
-// chunks it first calls produce to compute Content-Length, so produce must be deterministic.
-func writeDelimitedStream(writer http.ResponseWriter, request *http.Request, header http.Header, produce func(io.Writer) error) error {
-	if !supportsChunks(request) && request.Method != http.MethodHead {
-		counter := &byteCounter{ctx: request.Context()}
-		if err := produce(counter); err != nil {
+// writeDelimitedStream writes a format that does not mark its own end. Without chunks it first calls write to compute Content-Length.
+func (w *replyWriter) writeDelimitedStream(write func(resumableWriter) error) error {
+	needsLength := !supportsChunks(w.request) && w.request.Method != http.MethodHead
+	if needsLength && w.header.Get("Content-Length") == "" {
+		counter := &byteCounter{ctx: w.request.Context()}
+		if err := write(counter); err != nil {
 			return err
 		}
-		header.Set("Content-Length", strconv.FormatInt(counter.sizeBytes, 10))
+		w.header.Set("Content-Length", strconv.FormatInt(counter.sizeBytes, 10))
 	}
-	return writeStream(writer, header, produce)
-}
-
-// replyStream is the body of a successful reply, whose header it sets at the first write.
-type replyStream struct {
-	writer    http.ResponseWriter
-	header    http.Header
-	isStarted bool
-}
-
-func (s *replyStream) Write(content []byte) (int, error) {
-	if !s.isStarted {
-		s.isStarted = true
-		maps.Copy(s.writer.Header(), s.header)
-	}
-	return s.writer.Write(content)
+	return write(w)
 }
 
 // byteCounter discards its input, and fails once ctx has ended.
@@ -58,6 +38,12 @@ type byteCounter struct {
 }
 
 func (c *byteCounter) Write(content []byte) (int, error) {
-	c.sizeBytes += int64(len(content))
-	return len(content), c.ctx.Err()
+	return len(content), c.writeStored(content)
 }
+
+func (c *byteCounter) writeStored(content []byte) error {
+	c.sizeBytes += int64(len(content))
+	return c.ctx.Err()
+}
+
+func (*byteCounter) setResumePoint(any) {}

@@ -27,7 +27,7 @@ func (s *server) handleStitchedMeta(response http.ResponseWriter, request *http.
 	}
 	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // Each read and write of the admitted requests is bounded.
 	defer keepAlive.Stop()
-	grant, err := s.metaMemory.Acquire(request.Context(), metaBatchBytes+2*s.reader.GetLargestLedgerBytes(), nil)
+	grant, err := s.metaMemory.Acquire(request.Context(), metaBatchBytes+2*s.reader.GetLargestLedgerBytes())
 	if err != nil {
 		return err
 	}

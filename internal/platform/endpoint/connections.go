@@ -17,6 +17,8 @@ import (
 
 const (
 	maxConnections = 16384
+	// memoryPerConnectionBytes keeps the pages of slow clients, with their unsent bytes, within half of the memory.
+	memoryPerConnectionBytes = 1 << 20
 	// minIdleTime protects a new connection whose request has not been read yet.
 	minIdleTime = 250 * time.Millisecond
 	// maxUnsentBytes bounds what the kernel holds for a client that reads slowly. It does not limit the data in flight.
@@ -37,7 +39,8 @@ type limitedListener struct {
 }
 
 func newLimitedListener(ctx context.Context, listener net.Listener) *limitedListener {
-	return &limitedListener{Listener: listener, ctx: ctx, writeTimeout: defaultWriteTimeout, slots: make(chan struct{}, min(machine.GetDescriptorLimit()/4, maxConnections))}
+	slotCount := min(int64(machine.GetDescriptorLimit())/4, machine.GetMemoryBytes()/memoryPerConnectionBytes, maxConnections)
+	return &limitedListener{Listener: listener, ctx: ctx, writeTimeout: defaultWriteTimeout, slots: make(chan struct{}, slotCount)}
 }
 
 // connection is an accepted TCP connection.
@@ -45,8 +48,11 @@ type connection struct {
 	*net.TCPConn
 	listener           *limitedListener
 	closeOnce, endOnce sync.Once
-	writeMutex         sync.Mutex
-	spill              replySpill
+
+	// writeMutex guards the state of Backlog.
+	writeMutex   sync.Mutex
+	backlog      []byte
+	keepsBacklog bool
 
 	// The fields below are guarded by the listener's mutex.
 	idleElement *list.Element

@@ -31,7 +31,7 @@ func serveLimited(ctx context.Context, limited *limitedListener, certificate *tl
 		ConnState:      limited.trackState,
 		ConnContext:    bindConnection,
 		Protocols:      &protocols,
-		Handler:        resetBrokenReplies(sendSpilledReplies(handler)),
+		Handler:        resetBrokenReplies(handler),
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    2 * time.Minute,
 		MaxHeaderBytes: maxHeaderBytes,

@@ -2,11 +2,9 @@ package endpoint
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"time"
 )
 
@@ -16,28 +14,9 @@ const (
 	defaultWriteTimeout = 30 * time.Second
 )
 
-// Write sends data to the socket, or to the queue of SpillReply.
-func (c *connection) Write(data []byte) (writtenBytes int, err error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	for writtenBytes < len(data) && err == nil {
-		var count int
-		if c.spill.queue != nil {
-			count, err = c.writeSpilled(data[writtenBytes:])
-		} else if count, err = (socketWriter{c}).Write(data[writtenBytes:]); errors.Is(err, os.ErrDeadlineExceeded) && c.startSpill() {
-			err = nil
-		}
-		writtenBytes += count
-	}
-	return writtenBytes, err
-}
-
-type socketWriter struct{ connection *connection }
-
-// Write closes the connection if a block exceeds the listener's write timeout. That
+// writeBlocks closes the connection if a block exceeds the listener's write timeout. That
 // covers every reply, also those of net/http itself, and leaves the write deadline to handlers.
-func (w socketWriter) Write(data []byte) (writtenBytes int, err error) {
-	c := w.connection
+func (c *connection) writeBlocks(data []byte) (writtenBytes int, err error) {
 	for writtenBytes < len(data) && err == nil {
 		timer := time.AfterFunc(c.listener.writeTimeout, c.closeSocket)
 		var count int
@@ -53,11 +32,12 @@ func (c *connection) ReadFrom(source io.Reader) (int64, error) {
 	return io.Copy(struct{ io.Writer }{c}, source)
 }
 
-type connectionKey struct{}
-
 // bindConnection is the ConnContext hook of the server.
 func bindConnection(ctx context.Context, wrapped net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, unwrapConnection(wrapped))
+	if c := unwrapConnection(wrapped); c != nil {
+		return WithBacklog(ctx, c)
+	}
+	return ctx
 }
 
 // resetBrokenReplies ends the connection of an HTTP/1.0 request with a TCP reset if handler aborts or

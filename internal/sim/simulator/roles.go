@@ -14,7 +14,6 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/migration"
 	"ledgersync/internal/platform/endpoint"
-	"ledgersync/internal/platform/spill"
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -101,7 +100,7 @@ func (i *incarnation) runStore(ctx context.Context, credentials *transport.Crede
 		Coordinators: i.node.listAddresses(cluster.RoleCoordinator), Credentials: credentials, Registerer: i.registry,
 		BucketCacheBytes: bucketCacheBytes, RequestMemoryBytes: queryMemoryBytes,
 		ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
-			options := query.Options{CloneHandler: cloneHandler, MemoryBytes: queryMemoryBytes, SpillSpace: spill.NewSpace(source)}
+			options := query.Options{CloneHandler: cloneHandler, MemoryBytes: queryMemoryBytes}
 			return endpoint.Serve(ctx, queryListener, nil, query.InstrumentHandler(query.NewHandler(source, options), i.registry))
 		},
 	})

@@ -114,3 +114,11 @@ func (s derivationSource) FindBucket(ctx context.Context, hash chain.Hash, last 
 func (s derivationSource) OpenStoredFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (io.ReadSeeker, *segment.BucketInfo, error) {
 	return s.reader.openStoredFile(ctx, readFileRequest{File: file, Checkpoint: checkpoint, Scope: segmentstore.ScopeAll})
 }
+
+// GetSpareBytes returns the disk space that the store does not reserve, or 0 before it has opened its segments.
+func (r *Reader) GetSpareBytes() int64 {
+	if local := r.local.Load(); local != nil {
+		return local.segments.GetSpareBytes()
+	}
+	return 0
+}

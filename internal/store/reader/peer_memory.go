@@ -82,7 +82,7 @@ func (r *Reader) reservePeerMemory(ctx context.Context, local *localStore, reque
 	if err := share.Acquire(ctx, shareBytes); err != nil {
 		return nil, err
 	}
-	grant, err := r.peerMemory.Acquire(ctx, sizeBytes, nil)
+	grant, err := r.peerMemory.Acquire(ctx, sizeBytes)
 	if err != nil {
 		share.Release(shareBytes)
 		return nil, err

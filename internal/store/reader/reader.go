@@ -71,7 +71,6 @@ type Reader struct {
 	cancel     context.CancelFunc
 	cache      *ledgerCache
 	deriver    *derivation.Deriver
-	spillFS    vfs.FS
 	peerMemory *admission.Budget
 	// segmentShares bounds the part of peerMemory that reads one segment, by its index modulo their number.
 	// Derived files have derivedFileShares instead: a share is FIFO, so small reads would queue behind them.
@@ -97,7 +96,7 @@ type Reader struct {
 func New(options Options) *Reader {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Reader{
-		options: options, httpClient: transport.NewCallClient(options.Credentials), cancel: cancel, spillFS: newSpillFS(options.FS),
+		options: options, httpClient: transport.NewCallClient(options.Credentials), cancel: cancel,
 		cache: newLedgerCache(options.CacheBytes), peerMemory: admission.NewBudget(options.PeerMemoryBytes),
 		segmentShares: newSegmentShares(options.PeerMemoryBytes / 4), derivedFileShares: newSegmentShares(options.PeerMemoryBytes / 2),
 		watermark: &batchedCall[protocol.WatermarkReply]{ctx: ctx, leader: options.Leader, procedure: protocol.GetWatermarkProcedure},

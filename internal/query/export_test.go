@@ -1,0 +1,7 @@
+package query
+
+// PageBytes is the part of a reply or a body that needs no grant.
+const PageBytes = freeBodyBytes
+
+// GetGrantedBytes returns the query memory that requests hold.
+func (h *Handler) GetGrantedBytes() int64 { return h.memory.GetUsedBytes() }
