@@ -16,6 +16,9 @@ import (
 // healthySyncDuration is that of an SSD. With none, a kill could never fall between a write and the end of its sync.
 const healthySyncDuration = 500 * time.Microsecond
 
+// readErrors holds what file systems return for a damaged file.
+var readErrors = []syscall.Errno{syscall.EIO, syscall.EIO, syscall.EBADMSG, syscall.EACCES}
+
 // diskFaults is the state of a disk. It outlasts a restart.
 type diskFaults struct {
 	// readError and writeError are a syscall.Errno, or 0.
@@ -68,7 +71,7 @@ func (h *host) StartFault(fault *scenario.ProcessFault) (stop func(), err error)
 	case scenario.ActionSlowDisk:
 		return setUntilStopped(&h.faults.syncDelay, int64(delay)), nil
 	case scenario.ActionFailReads:
-		return setUntilStopped(&h.faults.readError, int64(syscall.EIO)), nil
+		return setUntilStopped(&h.faults.readError, int64(readErrors[h.node.seed%uint64(len(readErrors))])), nil
 	case scenario.ActionFailWrites:
 		return joinStops(setUntilStopped(&h.faults.writeError, int64(syscall.EFBIG)), running.failChunks(syscall.EFBIG)), nil
 	case scenario.ActionFillDisk:
