@@ -23,6 +23,7 @@ var simulatedDrawers = map[string]func(*drawer){
 	"drain":        (*drawer).drawDrain,
 	"lost-member":  (*drawer).drawLostMember,
 	"rollback":     (*drawer).drawRollback,
+	"lag":          (*drawer).drawLagFault,
 	"availability": (*drawer).drawBoundedFaults,
 	"foreign-disk": (*drawer).drawForeignDisk,
 }
@@ -105,7 +106,7 @@ func (d *drawer) varyFaults() {
 // drawUnwritableEmptyDisk may let a store's writes fail from its start on an empty disk, so that it cannot store its identity.
 func (d *drawer) drawUnwritableEmptyDisk() {
 	index := slices.IndexFunc(d.ProcessFaults, func(fault scenario.ProcessFault) bool {
-		return fault.Action == scenario.ActionFailWrites && fault.Role == scenario.RoleStore
+		return fault.Action == scenario.ActionFailWrites && fault.Role == scenario.RoleStore && fault.DurationMilliseconds == nil
 	})
 	if index < 0 || !d.drawChance(0.3) {
 		return
@@ -273,6 +274,30 @@ func (d *drawer) drawBoundedFaults() {
 	second.AfterMilliseconds = new(*first.DurationMilliseconds + recoveryMilliseconds)
 	second.DurationMilliseconds = new(faultMilliseconds)
 	d.ProcessFaults = []scenario.ProcessFault{first, second}
+}
+
+// drawLagFault gives one process of a synced, redundant cluster a long fault, and bounds how far the watermark may fall behind.
+func (d *drawer) drawLagFault() {
+	const faultMilliseconds, maxLagMilliseconds = 35_000, 20_000
+	d.useHealthySources()
+	d.Cluster = scenario.Cluster{Coordinators: 3, Stores: choose(d, 3, 3, 4), Workers: 3, SegmentLedgers: d.Cluster.SegmentLedgers}
+	d.Live.CloseIntervalMilliseconds = 1000
+	d.Expected.MaxLagMilliseconds = new(maxLagMilliseconds)
+	fault := choose(d,
+		scenario.ProcessFault{Role: scenario.RoleStore, Action: scenario.ActionSlowDisk, DelayMilliseconds: 3500},
+		scenario.ProcessFault{Role: scenario.RoleStore, Action: scenario.ActionFailWrites},
+		scenario.ProcessFault{Role: scenario.RoleStore, Action: choose(d, scenario.ActionKill, scenario.ActionPause)},
+		scenario.ProcessFault{Role: scenario.RoleStore, Action: scenario.ActionPartition},
+		scenario.ProcessFault{Role: scenario.RoleCoordinator, Action: scenario.ActionPartition},
+		scenario.ProcessFault{Role: scenario.RoleFollower, Action: choose(d, scenario.ActionPause, scenario.ActionPartition)},
+	)
+	if fault.Action == scenario.ActionPartition {
+		fault.Direction = choose(d, scenario.DirectionInbound, scenario.DirectionOutbound, scenario.DirectionAccepted, scenario.DirectionDialed)
+	}
+	fault.AtProgress = 1
+	fault.Count = 1
+	fault.DurationMilliseconds = new(faultMilliseconds)
+	d.ProcessFaults = []scenario.ProcessFault{fault}
 }
 
 // drawForeignDisk starts a member on the disk of another node, while other members may be down.

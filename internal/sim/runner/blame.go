@@ -76,25 +76,3 @@ func isWaitingForSource(status *protocol.Status) bool {
 			return problem.Party == protocol.PartyMirror || problem.Party == protocol.PartyCloneSource
 		}))
 }
-
-// checkAvailability measures how long queries failed after each fault, and compares that with the scenario's bound.
-func (r *run) checkAvailability(history []*checker.Operation) {
-	var disturbances []checker.Disturbance
-	for _, fault := range r.injector.faults {
-		if fault.targets == nil {
-			continue
-		}
-		disturbance := checker.Disturbance{Start: fault.firedAt, End: fault.returnedAt}
-		for _, target := range fault.targets {
-			disturbance.Endpoints = append(disturbance.Endpoints, "http://"+target.QueryAddress)
-		}
-		disturbances = append(disturbances, disturbance)
-	}
-	duration, operation := checker.MeasureUnavailability(history, disturbances)
-	r.report.UnavailableSeconds = duration.Seconds()
-	bound := r.Scenario.Expected.MaxUnavailableMilliseconds
-	if bound != nil && duration > time.Duration(*bound)*time.Millisecond {
-		r.report.addViolation(checker.ViolationUnavailable, "queries were unavailable for %v after a fault, expected at most %d ms: %s: %s",
-			duration.Round(time.Millisecond), *bound, operation, operation.Detail)
-	}
-}

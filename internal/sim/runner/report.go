@@ -59,8 +59,10 @@ type Report struct {
 	MirrorFaultsNotDrawn []string `json:"mirror_faults_not_drawn,omitempty"`
 	QueryReport
 	// UnavailableSeconds is the value that expected.max_unavailable_ms bounds.
-	UnavailableSeconds float64             `json:"unavailable_seconds"`
-	Violations         []checker.Violation `json:"violations"`
+	UnavailableSeconds float64 `json:"unavailable_seconds"`
+	// LagSeconds is the value that expected.max_lag_ms bounds.
+	LagSeconds float64             `json:"lag_seconds"`
+	Violations []checker.Violation `json:"violations"`
 }
 
 // FiredFault is a process fault, or one kind of fault of one mirror.

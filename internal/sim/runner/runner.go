@@ -218,6 +218,7 @@ func (r *run) runCluster(ctx context.Context) error {
 	r.report.QueryReport = newQueryReport(history, r.injector.start)
 	r.injector.countDataQueries(history)
 	r.checkAvailability(history)
+	r.checkLag()
 	if outcome == OutcomeStalled {
 		r.report.Violations = append(r.report.Violations, checker.CheckHistory(history)...)
 	} else if err := r.checkData(ctx, status, history); err != nil {

@@ -165,6 +165,7 @@ func (w *watch) applyStatus(ctx context.Context, observation cluster.Observation
 	w.latest, w.latestInvoked, w.waitCause = status, observation.Invoked, ""
 	w.recorder.RecordLeaderStatus(observation.Invoked, status)
 	w.checkHealthyParties(status)
+	w.measureLag(status)
 	w.report.SegmentsRedone += max(0, status.Progress.SegmentsRedone-w.redoneCount)
 	w.redoneCount = status.Progress.SegmentsRedone
 	if activity := describeActivity(status); activity != w.activity {

@@ -291,6 +291,8 @@ type Expected struct {
 	// Fallbacks, if set, is whether any chunk starts again from a whole snapshot.
 	Fallbacks *bool `json:"fallbacks,omitempty"`
 	// MaxUnavailableMilliseconds, if set, is how long after the start or end of a fault a store that has none may fail a query.
-	MaxUnavailableMilliseconds *int   `json:"max_unavailable_ms,omitempty"`
-	Notes                      string `json:"notes,omitempty"`
+	MaxUnavailableMilliseconds *int `json:"max_unavailable_ms,omitempty"`
+	// MaxLagMilliseconds, if set, is how long after its close a live ledger may be above the watermark, once the node has synced.
+	MaxLagMilliseconds *int   `json:"max_lag_ms,omitempty"`
+	Notes              string `json:"notes,omitempty"`
 }

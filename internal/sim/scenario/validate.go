@@ -88,6 +88,9 @@ func (s *Scenario) Validate() error {
 	if bound := s.Expected.MaxUnavailableMilliseconds; bound != nil {
 		checkRange(v, "expected.max_unavailable_ms", *bound, 1, MaxMilliseconds)
 	}
+	if bound := s.Expected.MaxLagMilliseconds; bound != nil {
+		checkRange(v, "expected.max_lag_ms", *bound, 1, MaxMilliseconds)
+	}
 	s.validateDeepLevels(v)
 	if s.Queries != nil {
 		checkRange(v, "queries.per_second", s.Queries.PerSecond, 0.001, 1_000_000)
