@@ -56,7 +56,8 @@ That does not cover a slow link between the leader and the voters, so a call als
 - A mistyped trusted hash was refused against the coordinator's own receipts, but only logged against a store's, after which the segment would have been set aside.
 
 A proposal cannot be withdrawn, so the first version still removed a drained store if the last other copy was lost during that commit, and the node went into `repairing`. The leader now keeps such a store
-as a member, and the next commit resumes its drain. Only a change of leader between the two commits leaves it removed; its files remain, and `store add` makes them count again.
+as a member, and the next commit resumes its drain. Only a change of leader between the two commits leaves it removed. A further commit would only move that window, since a copy can be lost
+just after any last check. So the removal is recoverable: while a reported ledger has no copy, a removed store is not told that it may be stopped, and status names it and `store add`, which makes its files count again.
 
 ## At full size
 

@@ -105,6 +105,38 @@ func TestPendingRemovalKeepsAStoreThatHasTheLastCopies(t *testing.T) {
 	})
 }
 
+// The new leader finds a committed removal, and cannot know that the other copy was lost before that commit ended.
+func TestRemovedStoreWithTheLastCopiesIsNamedAndRestoresThem(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		n.changeSettings(protocol.SettingsChange{Replicas: 1})
+		for _, store := range stores {
+			store.update(func() { store.ignoresCopies = true })
+		}
+		upload(listReceipts(0, 0), stores[0])
+		n.waitForWatermark(63)
+		requireNoError(t, n.drainStore("store-a"))
+		upload(listReceipts(0, 0), stores[1])
+		n.waitForMembers("store-b", "store-c")
+		stopStores(stores[0], stores[1])
+		clear(stores[1].receipts)
+		stores[0].isDrained = false
+		n.restart()
+		startStores(stores[0], stores[1])
+		if status := n.waitForProblem(protocol.PartyCluster, "store store-a was drained, but may hold"); status.SyncedLedger != nil {
+			t.Fatalf("synced_ledger: expected null, actual %d", *status.SyncedLedger)
+		}
+		time.Sleep(lateDuration)
+		stores[0].update(func() {
+			if stores[0].isDrained {
+				t.Error("store-a holds the last copy, and was told that it may be stopped")
+			}
+		})
+		n.addStore("store-a")
+		n.waitForStatus("every ledger has a copy", func(status *protocol.Status) bool { return status.SyncedLedger != nil })
+	})
+}
+
 func TestDrainKeepsAStoreWhoseCopiesWereLostAgain(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, stores := newTestNode(t, 3)

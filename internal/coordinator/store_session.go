@@ -229,10 +229,7 @@ func (s *storeSession) applySegments(now time.Time, report *protocol.StoreReport
 func (s *storeSession) buildCommand() *protocol.StoreCommand {
 	set, name := s.stores, s.address.Name
 	if s.member == nil {
-		if recorded := set.record.FindStore(name); recorded != nil {
-			return &protocol.StoreCommand{Epoch: set.record.Epoch, Drained: recorded.State == protocol.MemberRemoved}
-		}
-		return &protocol.StoreCommand{Epoch: set.record.Epoch, Waiting: describeNonMember(name)}
+		return set.buildNonMemberCommand(name)
 	}
 	command := s.pending
 	s.pending = protocol.StoreCommand{}
@@ -277,6 +274,35 @@ func (s *storeSession) addSettledContent(command *protocol.StoreCommand) {
 		s.sentPrepare = settled
 		command.Prepare = settled
 	}
+}
+
+// buildNonMemberCommand tells a removed store that it may be stopped only while the members have every reported ledger.
+func (s *storeSet) buildNonMemberCommand(name string) *protocol.StoreCommand {
+	command := &protocol.StoreCommand{Epoch: s.record.Epoch}
+	switch recorded := s.record.FindStore(name); {
+	case recorded == nil:
+		command.Waiting = describeNonMember(name)
+	case s.mayHoldLastCopies(name):
+		command.Waiting = describeNeededStore(name)
+	case s.condition != nil: // The leader has compared the first inventories.
+		command.Drained = recorded.State == protocol.MemberRemoved
+	}
+	return command
+}
+
+// mayHoldLastCopies reports whether the store name was removed, and no connected member has some of the reported ledgers.
+// The other copies may have been lost during the commit of its removal, which cannot be withdrawn.
+func (s *storeSet) mayHoldLastCopies(name string) bool {
+	recorded := s.record.FindStore(name)
+	if s.condition == nil || recorded == nil || recorded.State != protocol.MemberRemoved {
+		return false
+	}
+	return len(s.prefix.listUnavailableRanges(s.record.Watermark.Ledger, 1)) > 0
+}
+
+func describeNeededStore(name string) string {
+	return fmt.Sprintf("store %s was drained, but may hold ledgers that no connected member has; "+
+		"keep its directory, or run 'ledgersync store add %[1]s' to use them", name)
 }
 
 func describeNonMember(name string) string {

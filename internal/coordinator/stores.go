@@ -322,6 +322,11 @@ func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) 
 		message := describeNonMember(session.address.Name)
 		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: session.startTime, Message: message})
 	}
+	for _, name := range slices.Sorted(maps.Keys(s.sessions)) {
+		if session := s.sessions[name]; session.member == nil && s.mayHoldLastCopies(name) {
+			problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: session.startTime, Message: describeNeededStore(name)})
+		}
+	}
 	if connectedCount < replicaCount {
 		problems = append(problems, protocol.Problem{
 			Party: protocol.PartyCluster, Time: lastLossTime,
