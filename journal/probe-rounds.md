@@ -23,7 +23,7 @@ repeats a transient failure twice. It obeys `Retry-After`.
 | None passes, and half have only definite answers, or none has had for `transient_timeout` | The halt, or the bad snapshot |
 | Otherwise | Nothing changes |
 
-A worker is named after three such failures in a row, until one of its probes passes, all fail, or it uploads a segment. Only the lowest block of replay and of the header walk is probed, every 5 s.
+A worker is named after three such failures in a row, until one of its probes passes, all fail at that part, or it uploads a segment. The lowest block of replay and of the header walk is probed every 5 s, and any other once.
 Ordinary retries continue beside the rounds, so liveness never depends on a probe being equal to a lease.
 
 ## Options
@@ -41,8 +41,23 @@ Ordinary retries continue beside the rounds, so liveness never depends on a prob
 ## What a probe cannot repeat
 
 Meta that the engine rejects, and a bucket with another hash, show only in a replay. So does any failure of a worker whose own probe of that part has just passed, which keeps an inexact probe from causing a loop.
-Such a block is confirmed by the completed failures of three workers, or of all. If its answers include a transient one, the first failure confirms it, since each further one would take another timeout.
-A wrong source, together with a worker that cannot reach the good one, can therefore still show a halt until the next worker's retry ends. A snapshot with such a bucket is ruled out on one report.
+Such a block is confirmed once three workers, or all, have failed at it or have received nothing for 12 s in a retry. A snapshot with such a bucket is ruled out on one report.
+
+## What a second reader broke
+
+A model that had not written the rounds found these by reading, and confirmed each with a test of the scheduler.
+
+| Fault | Wrong result | Change |
+|---|---|---|
+| The two other workers leave or reconnect during a round | The reporter alone confirmed a halt or ruled out a snapshot | A round replaces lost probes, up to twice its size in all |
+| A zone loses its link. Workers were chosen by name, so all three were in it | A false halt, settled if no other work ran | Ties are broken by a hash of the name, and a round that may start a halt has nine probes. If a third of many workers are broken, the other eight all are once in 6,561 rounds (computed) |
+| A mirror returns during the simultaneous rounds of several snapshots | One outage counted as three failures in a row, and named a healthy worker | A round counts only if it started after the worker's backoff |
+| A worker is broken while the node is halted | Only the lowest block was probed, so it failed range after range, status listed good files, and never named it | Each new block gets one round. Above the lowest it can end the block but not confirm it, since that verdict would be stale when the block becomes the lowest |
+| Two snapshots pass probes and fail in turn | A worker remembered one passed part, so neither was ever ruled out | It remembers all |
+| A failure that no probe repeats has a transient answer | It halted on one report | The rule above. The special case is deleted |
+| A healthy worker's walk ends and uncovers another's failure | It was taken for the reporter, and its passed probe confirmed the halt | Only the walk that failed at that file is its reporter |
+
+A mirror whose answers are random for each request can still fail one worker three times beside a success. No finite number of rounds excludes that, and the message states only what was observed.
 
 ## Wrong guesses
 

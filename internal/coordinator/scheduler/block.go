@@ -38,9 +38,11 @@ type Block struct {
 	// part is what a round probes. It is nil if only a replay repeats the failure. failedWorkers then names those that have tried.
 	part          *protocol.Part
 	failedWorkers []string
-	// reporter is the worker of the failed lease, until the first round. probeTime is when the next round is due.
-	reporter  *worker
+	// reporter is the worker of the failed lease, until the first round.
+	reporter *worker
+	// probeTime is when the next round is due. It is zero until the block has had one as the lowest.
 	probeTime time.Time
+	isProbed  bool // while a round runs
 	// definiteTime is when the answers were last definite. It is zero if the failed lease has waited for a whole transient timeout.
 	definiteTime time.Time
 	isConfirmed  bool
@@ -109,7 +111,7 @@ func newBlock(now time.Time, failed *failure) *Block {
 	if block.Cause == protocol.OutcomeBadSnapshot {
 		block.Cause = protocol.OutcomeNoGoodCopy
 	}
-	if block.part != nil && *block.part == block.reporter.passedPart {
+	if block.part != nil && block.reporter.passedParts[*block.part] {
 		block.part = nil // The lease needs more than its probe has read.
 	}
 	if block.File != nil && !block.File.HasAnswer(protocol.AnswerTransient) {
@@ -124,16 +126,20 @@ func (s *Scheduler) mergeBlocks(previous, next *Block) *Block {
 	// obstacle, or has started in the range itself where previous is in a committed one before it.
 	first := s.size.Range(next.index).First
 	isEarlier := next.Boundary < previous.Boundary || previous.checkpoint < first && next.checkpoint >= first
-	if previous.part != nil && !previous.probeTime.IsZero() && next.Cause == previous.Cause && !isEarlier {
+	isObserved := previous.isProbed || !previous.probeTime.IsZero()
+	if isObserved && next.Cause == previous.Cause && !isEarlier {
 		return previous
 	}
 	if previous.Boundary != next.Boundary {
 		return next
 	}
 	next.Since, next.highestAnchor = previous.Since, previous.highestAnchor
+	if previous.part != nil && next.part != nil && *previous.part == *next.part {
+		next.reporter = previous.reporter // The part has had its round, or is about to.
+	}
 	if previous.part == nil && previous.File != nil && next.File != nil && previous.File.Path == next.File.Path {
 		next.part = nil
-		next.failedWorkers = previous.failedWorkers
+		next.failedWorkers, next.isConfirmed = previous.failedWorkers, previous.isConfirmed
 	}
 	return next
 }
@@ -149,14 +155,23 @@ func (s *Scheduler) planRetry(now time.Time, block *Block, w *worker) {
 	if block.part != nil {
 		return
 	}
-	// Only a replay repeats the failure, so workers try it in turn. After transient answers each would wait for a timeout of its own.
+	// Only a replay repeats the failure, so workers try it in turn.
 	if len(block.failedWorkers) < probeCount && !slices.Contains(block.failedWorkers, w.name) {
 		block.failedWorkers = append(block.failedWorkers, w.name)
 		if isLowest {
 			block.retryTime = now
 		}
 	}
-	block.isConfirmed = len(block.failedWorkers) == probeCount || len(s.listUntriedWorkers(now, block)) == 0 || block.definiteTime.IsZero()
+}
+
+// confirmUrgentRetry confirms the block of findUrgentRetry once probeCount workers, or all, have failed at it or hung in a retry of it.
+// A retry that meets transient answers hangs, so no second transient timeout is awaited.
+func (s *Scheduler) confirmUrgentRetry(now time.Time) {
+	if block := s.findUrgentRetry(); block != nil && !block.isConfirmed {
+		untriedCount := len(s.listUntriedWorkers(now, block))
+		triedCount := max(len(s.listActiveWorkers())-untriedCount, len(block.failedWorkers))
+		block.isConfirmed = triedCount >= probeCount || untriedCount == 0
+	}
 }
 
 // listUntriedWorkers returns the workers that have neither failed at block nor hung in a retry of it.
@@ -395,7 +410,8 @@ func (s *Scheduler) getReachableBoundary(block *Block) chain.Sequence {
 func (s *Scheduler) ListBlocks() []Block {
 	blocks := s.listWalkBlocks()
 	for index, block := range s.blocks {
-		if !block.isPassed && !s.isObsolete(index) {
+		isInFirstRound := block.isProbed && block.probeTime.IsZero() // Its reporter may be at fault.
+		if !block.isPassed && !s.isObsolete(index) && !isInFirstRound {
 			listed := *block
 			listed.Boundary, listed.IsProvisional = s.getReachableBoundary(block), s.isOutdated(block)
 			blocks = append(blocks, listed)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const rateInterval = 400 * time.Millisecond
 func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.WorkerReport) error {
 	index, found := s.findWorker(name)
 	if !found {
-		s.workers = slices.Insert(s.workers, index, &worker{name: name})
+		s.workers = slices.Insert(s.workers, index, newWorker(name))
 	}
 	w := s.workers[index]
 	w.connected, w.leaving, w.retainedLedger = true, report.Leaving, report.RetainedLedger
@@ -46,6 +47,10 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 		}
 	}
 	return nil
+}
+
+func newWorker(name string) *worker {
+	return &worker{name: name, nameHash: crc32.ChecksumIEEE([]byte(name)), passedParts: map[protocol.Part]bool{}}
 }
 
 // DisconnectWorker records the end of the named worker's session.
@@ -149,7 +154,7 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 	s.releaseLease(now, l)
 	switch {
 	case result.Kind == protocol.LeaseWalk:
-		defer s.updateWalkBlock(w)
+		defer s.updateWalkBlock(&failure{*result, l})
 		return s.walker.ApplyResult(now, result)
 	case l.Kind == protocol.LeaseFollow && s.hasOtherFollower(now, l): // which reports any failure that concerns the chain
 		s.followRetryTime = now.Add(trust.RetryInterval)

@@ -72,6 +72,7 @@ type harness struct {
 	badInput         map[chain.Sequence]bool // by checkpoint
 	badHeaders       map[chain.Sequence]bool // by checkpoint
 	isBadStart       func(first chain.Sequence) bool
+	badStartDelay    time.Duration // after which the load of a bad start fails
 	loadTime         time.Duration
 	wholeCheckpoints bool
 	remoteLevel      int
@@ -288,6 +289,8 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		return h.walkHeaders(l, w.badHeaders)
 	case (h.badInput[l.retryCheckpoint] || w.badInput[l.retryCheckpoint]) && l.retryCheckpoint >= l.Range.First:
 		return newFileFailure(l.retryCheckpoint)
+	case l.Loading && h.isBadStart(l.Range.First) && h.now.Before(l.readyTime.Add(h.badStartDelay-h.loadTime)):
+		return nil
 	case l.Loading && l.Range.First > 1 && (h.isBadStart(l.Range.First) || w.lacksSnapshots || w.badHeaders[l.Range.First-1]):
 		result := newFailure(archive.CategoryHistory, l.Range.First-1, protocol.AnswerMissing)
 		if w.badHeaders[l.Range.First-1] {

@@ -14,6 +14,8 @@ import (
 const (
 	// probeCount is the number of workers that read a part at once, if there are as many.
 	probeCount = 3
+	// haltProbeCount replaces probeCount in a round that may start a halt, since the workers of a whole zone may lack one link.
+	haltProbeCount = 3 * probeCount
 	// probeTimeout is how long a probe may receive nothing before it counts as failed.
 	probeTimeout = 2 * stallTimeout
 	// faultyRoundCount is the number of consecutive rounds in which a worker must fail beside a success before it is named.
@@ -27,6 +29,9 @@ const (
 type round struct {
 	part   protocol.Part
 	probes []*probe
+	// size is the number of probes that it should have. startedCount includes those that were lost with their session.
+	size, startedCount int
+	startTime          time.Time
 	// At most one of block and snapshot is set. Without either, the round only tests a worker. Both are cleared once a probe has passed.
 	block    *Block
 	snapshot *failure
@@ -84,34 +89,68 @@ func (r *round) selectFailure() (selected *protocol.LeaseResult, isDefinite bool
 	return selected, 2*definiteCount >= len(probes)
 }
 
-// startRound probes r.part on suspect, if that is not nil, and on the workers that are least likely to fail.
-// Each failed probe moves its worker to the end of that order, so the rounds of a halt rotate through all workers.
+// startRound probes r.part on suspect, if that is not nil, and on other workers.
 func (s *Scheduler) startRound(now time.Time, r *round, suspect *worker) {
-	r.verifiedCheckpoint, r.cloneInput = s.verifiedCheckpoint, s.cloneInput
-	workers := s.listActiveWorkers()
-	slices.SortStableFunc(workers, func(a, b *worker) int {
-		return cmp.Or(compareBools(a != suspect, b != suspect), a.fault.roundCount-b.fault.roundCount, a.failureTime.Compare(b.failureTime))
-	})
-	last := max(r.part.Anchor.Ledger, 1)
-	ledgers := chain.Range{First: last.CheckpointRange().First, Last: last}
-	for _, w := range workers[:min(len(workers), probeCount)] {
-		message := protocol.Lease{ID: s.newLeaseID(), Kind: protocol.LeaseProbe, Range: ledgers, Probe: &r.part}
-		w.isSuspected = w.isSuspected || w == suspect
-		r.probes = append(r.probes, &probe{id: message.ID, worker: w, activityTime: now})
-		s.actions = append(s.actions, Action{Worker: w.name, Lease: message})
-	}
+	r.verifiedCheckpoint, r.cloneInput, r.startTime = s.verifiedCheckpoint, s.cloneInput, now
+	s.addProbes(now, r, suspect)
 	s.rounds = append(s.rounds, r)
 }
 
-// probeLowestBlocks starts the rounds that are due.
-func (s *Scheduler) probeLowestBlocks(now time.Time) {
-	for _, block := range s.listLowestBlocks() {
-		isProbed := slices.ContainsFunc(s.rounds, func(r *round) bool { return r.block == block })
-		if block.part != nil && !isProbed && !now.Before(block.probeTime) {
-			s.startRound(now, &round{part: *block.part, block: block}, block.reporter)
-			block.probeTime, block.reporter = now.Add(probeInterval), nil
+// addProbes fills r with suspect and the workers that are least likely to fail, so that those which have left do not leave the decision
+// to the suspect. Each failed probe moves its worker to the end of that order, so the rounds of a halt rotate through all workers.
+func (s *Scheduler) addProbes(now time.Time, r *round, suspect *worker) {
+	count := min(r.size-len(r.probes), 2*r.size-r.startedCount) // A session may end at every probe.
+	if count == 0 {
+		return
+	}
+	workers := slices.DeleteFunc(s.listActiveWorkers(), func(w *worker) bool {
+		return slices.ContainsFunc(r.probes, func(p *probe) bool { return p.worker == w })
+	})
+	probeCounts := map[*worker]int{} // The probes of one worker share one connection to each mirror.
+	for _, other := range s.rounds {
+		for _, p := range other.probes {
+			probeCounts[p.worker]++
 		}
 	}
+	slices.SortStableFunc(workers, func(a, b *worker) int {
+		return cmp.Or(
+			compareBools(a != suspect, b != suspect), a.fault.roundCount-b.fault.roundCount, probeCounts[a]-probeCounts[b],
+			a.failureTime.Compare(b.failureTime), cmp.Compare(a.nameHash, b.nameHash),
+		)
+	})
+	last := max(r.part.Anchor.Ledger, 1)
+	ledgers := chain.Range{First: last.CheckpointRange().First, Last: last}
+	for _, w := range workers[:min(len(workers), count)] {
+		message := protocol.Lease{ID: s.newLeaseID(), Kind: protocol.LeaseProbe, Range: ledgers, Probe: &r.part}
+		w.isSuspected = w.isSuspected || w == suspect
+		r.probes = append(r.probes, &probe{id: message.ID, worker: w, activityTime: now})
+		r.startedCount++
+		s.actions = append(s.actions, Action{Worker: w.name, Lease: message})
+	}
+}
+
+// probeBlocks starts the rounds that are due. A block above the lowest has one round, which can only end it.
+func (s *Scheduler) probeBlocks(now time.Time) {
+	for _, block := range s.listLowestBlocks() {
+		if block.part != nil && !block.isProbed && !now.Before(block.probeTime) {
+			block.probeTime = now.Add(probeInterval)
+			if block.isConfirmed {
+				s.probeBlock(now, block, probeCount)
+			} else {
+				s.probeBlock(now, block, haltProbeCount)
+			}
+		}
+	}
+	for _, block := range s.blocks {
+		if block.part != nil && block.reporter != nil {
+			s.probeBlock(now, block, probeCount)
+		}
+	}
+}
+
+func (s *Scheduler) probeBlock(now time.Time, block *Block, size int) {
+	s.startRound(now, &round{part: *block.part, size: size, block: block}, block.reporter)
+	block.reporter, block.isProbed = nil, true
 }
 
 // probeFaultyWorkers repeats the last failed round of each worker whose backoff has ended. Call it after
@@ -119,7 +158,7 @@ func (s *Scheduler) probeLowestBlocks(now time.Time) {
 func (s *Scheduler) probeFaultyWorkers(now time.Time) {
 	for _, w := range s.workers {
 		if w.fault.roundCount > 0 && w.isAvailable(now) {
-			s.startRound(now, &round{part: w.fault.part}, w)
+			s.startRound(now, &round{part: w.fault.part, size: probeCount}, w)
 		}
 	}
 }
@@ -153,6 +192,8 @@ func (s *Scheduler) endRounds(now time.Time) {
 		index := slices.IndexFunc(r.probes, (*probe).hasPassed)
 		if index >= 0 {
 			s.resumeWork(now, r, r.probes[index].worker)
+		} else {
+			s.addProbes(now, r, nil)
 		}
 		if slices.ContainsFunc(r.probes, func(p *probe) bool { return p.result == nil && now.Sub(p.activityTime) <= probeTimeout }) {
 			continue
@@ -161,9 +202,14 @@ func (s *Scheduler) endRounds(now time.Time) {
 		for _, p := range r.probes {
 			s.endProbe(now, r, p, index >= 0)
 		}
-		if r.snapshot != nil {
+		if r.block != nil {
+			r.block.isProbed = false
+		}
+		switch {
+		case len(r.probes) == 0:
+		case r.snapshot != nil:
 			s.confirmBadSnapshot(now, r)
-		} else if r.block != nil && len(r.probes) > 0 {
+		case r.block != nil && !r.block.probeTime.IsZero():
 			r.block.applyFailedRound(now, r, s.transientTimeout)
 		}
 	}
@@ -180,13 +226,17 @@ func (s *Scheduler) endProbe(now time.Time, r *round, p *probe, hasGoodCopy bool
 	w.isSuspected = false
 	switch {
 	case p.hasPassed():
-		w.fault, w.passedPart = fault{}, r.part
+		w.fault, w.passedParts[r.part] = fault{}, true
+	case hasGoodCopy && w.fault.roundCount > 0 && r.startTime.Before(w.retryTime):
+		// Rounds that overlap, or follow without the backoff, may all have met one short outage.
 	case hasGoodCopy:
 		w.fault = fault{roundCount: w.fault.roundCount + 1, since: cmp.Or(w.fault.since, now), part: r.part, message: message}
 		w.retryTime = now.Add(wait.ComputeBackoff(time.Second, maxFaultBackoff, w.fault.roundCount))
 		w.failureTime = now
-	default:
+	case r.part == w.fault.part:
 		w.fault, w.failureTime = fault{}, now
+	default:
+		w.failureTime = now
 	}
 }
 
@@ -194,7 +244,7 @@ func (s *Scheduler) endProbe(now time.Time, r *round, p *probe, hasGoodCopy bool
 func (s *Scheduler) resumeWork(now time.Time, r *round, w *worker) {
 	block, snapshot := r.block, r.snapshot
 	r.block, r.snapshot = nil, nil
-	w.passedPart, w.isSuspected = r.part, false
+	w.passedParts[r.part], w.isSuspected = true, false
 	switch {
 	case snapshot != nil:
 		s.startChunkAt(now, w, s.size.Index(snapshot.Uploaded+1))

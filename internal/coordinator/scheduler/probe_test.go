@@ -170,7 +170,7 @@ func TestHaltAndBlameAreTrueUnderRandomFaults(t *testing.T) {
 		const target = 20_479
 		h := newHarness(target, rapid.IntRange(1, 6).Draw(t, "workerCount"))
 		names := slices.Sorted(maps.Keys(h.workers))
-		faulty := rapid.SliceOfNDistinct(rapid.SampledFrom(names), 0, min(len(names), probeCount)-1, rapid.ID).Draw(t, "faulty")
+		faulty := rapid.SliceOfNDistinct(rapid.SampledFrom(names), 0, len(names)-1, rapid.ID).Draw(t, "faulty")
 		for _, name := range faulty {
 			w := h.workers[name]
 			switch rapid.IntRange(0, 2).Draw(t, "fault") {
@@ -196,7 +196,7 @@ func TestHaltAndBlameAreTrueUnderRandomFaults(t *testing.T) {
 				}
 			}
 			for _, block := range h.ListBlocks() {
-				if !block.IsUnconfirmed && block.File.Path != expected {
+				if (!block.IsUnconfirmed || len(faulty) < probeCount) && block.File.Path != expected {
 					t.Fatalf("expected a halt only for %s, actual %+v", expected, block)
 				}
 			}

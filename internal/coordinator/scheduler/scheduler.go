@@ -57,6 +57,7 @@ type segment struct {
 
 type worker struct {
 	name           string
+	nameHash       uint32 // orders the workers regardless of their zone or host
 	connected      bool
 	leaving        bool
 	exitsWhenIdle  bool
@@ -73,8 +74,8 @@ type worker struct {
 	fault          fault
 	// isSuspected is true during a round that its own failure has caused. It gets no lease meanwhile.
 	isSuspected bool
-	// passedPart is what its latest successful probe has read.
-	passedPart protocol.Part
+	// passedParts holds what its probes have read.
+	passedParts map[protocol.Part]bool
 	// replacementTime is when its follow lease last failed or was replaced after a stall.
 	replacementTime time.Time
 }
@@ -232,7 +233,8 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 	}
 	if !s.isSuspended {
 		s.endRounds(now)
-		s.probeLowestBlocks(now)
+		s.probeBlocks(now)
+		s.confirmUrgentRetry(now)
 		if !s.assignWalks(now) && !s.isCloning {
 			s.assignChunks(now)
 		}

@@ -23,10 +23,10 @@ func (s *Scheduler) applySnapshotFailure(now time.Time, failed *failure) {
 	switch part := failed.Part; {
 	case isStartHeader(part, failed):
 		s.addBlock(now, failed) // No chunk can replay through a header file.
-	case part == nil || *part == failed.lease.worker.passedPart:
+	case part == nil || failed.lease.worker.passedParts[*part]:
 		s.ruleOutSnapshot(now, failed)
 	case !s.isStartProbed(s.size.Index(failed.Range.First)):
-		s.startRound(now, &round{part: *part, snapshot: failed}, failed.lease.worker)
+		s.startRound(now, &round{part: *part, size: probeCount, snapshot: failed}, failed.lease.worker)
 	}
 }
 

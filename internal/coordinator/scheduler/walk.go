@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -66,8 +65,8 @@ func (s *Scheduler) listWalkFailures() []*trust.FailedWalk {
 	})
 }
 
-// updateWalkBlock keeps walkBlock at the lowest of listWalkFailures. reporter is the worker whose walk has just ended, or nil.
-func (s *Scheduler) updateWalkBlock(reporter *worker) {
+// updateWalkBlock keeps walkBlock at the lowest of listWalkFailures. ended is the walk that has just ended, or nil.
+func (s *Scheduler) updateWalkBlock(ended *failure) {
 	failures := s.listWalkFailures()
 	if len(failures) == 0 {
 		s.walkBlock = nil
@@ -79,7 +78,11 @@ func (s *Scheduler) updateWalkBlock(reporter *worker) {
 	}
 	result := protocol.LeaseResult{Outcome: protocol.OutcomeNoGoodCopy, Message: lowest.Message, File: lowest.File}
 	result.Part = &protocol.Part{Kind: protocol.PartHeaders, Anchor: lowest.Anchor}
-	s.walkBlock = newBlock(lowest.Since, &failure{result, &lease{worker: cmp.Or(reporter, new(worker))}})
+	reporter := new(worker)
+	if ended != nil && ended.File != nil && ended.File.Path == lowest.File.Path { // The end of a walk may uncover another's failure.
+		reporter = ended.lease.worker
+	}
+	s.walkBlock = newBlock(lowest.Since, &failure{result, &lease{worker: reporter}})
 	s.walkBlock.walk, s.walkBlock.isConfirmed = lowest, s.walkBlock.part == nil
 }
 
