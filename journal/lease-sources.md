@@ -34,6 +34,14 @@ Headers from the stores or the endpoint do not raise the verified checkpoint, wh
 Two smaller causes had hidden behind these. A follower asked for the whole checkpoint of its highest ledger, where a source may end. And if the endpoint's window starts in a source's last checkpoint,
 no single source has the headers that link them, so the monitor now anchors the source's last ledger. A follower whose walk fails also replays up to the highest anchor below that file.
 
+A second reader found three more paths, each now with a test:
+
+| Path | Effect |
+|---|---|
+| One failed or outrun read puts a clone source after the lakes, whose meta was not compared with the source's digests | A halt as `other_digest`, for good |
+| A snapshot's meta was asked only of the clone sources, although the engine needs none if there is an endpoint | Every snapshot was bad while the source was down |
+| A worker never forgot where the endpoint's window had started | A halt although the URL led to a longer window by then. A probe now asks again |
+
 ## Cost
 
 A catch-up from the endpoint downloads each ledger's meta up to three times: for the walk, the headers and the transactions.
@@ -42,8 +50,8 @@ A catch-up from the endpoint downloads each ledger's meta up to three times: for
 
 - The leader starts the clone monitor only when it seems needed, and a lease gets the clone sources that were known at its start. That is why the scheduler still has `CloneInput`, `isOutdated` and
   `IsProvisional`, and the leader `awaitsCloneSources`. Send the sources and their digests in the worker's settings, and let the worker read the manifests; then all four can go.
-- Below `--content-digest` a follower takes its meta from a clone source that has it. If every such source is down, it still accepts the endpoint's, unproven, and may halt as `other_digest`.
-  Refusing that meta needs the sources' running digests, or else stops every clone whose source is gone. That choice is open.
+- Below `--content-digest`, meta from a lake or the endpoint is refused if it contradicts the running digests that a clone source has given. Two cases can still halt as `other_digest` if the metas differ.
+  If no source has answered since the leader started, no such digests exist, and a refusal would stop every clone whose source is gone. And a checkpoint that is executed in part gets its other meta inside the engine, after that check.
 - A follower still has its own catch-up and `waitForPublication`, and chunks do not replay its range, hence `followerNext` and `isNetworkBehind`.
 - A clone is still a separate kind of lease with its own planner, and not a fast path inside a replay lease.
 - Buckets, results and pending merges do not go through `readSources`. A chunk whose meta sources are down asks the stores only after their timeout.

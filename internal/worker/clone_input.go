@@ -218,6 +218,9 @@ func (l *lease) fetchLedgerContent(
 			withoutMeta, unsupportedError = content, err
 			return content, newClonedMetaError(needed.First)
 		}
+		if err == nil && l.contradictsDigests(content.ledgers) { // The node would halt as protocol.OutcomeOtherDigest, for good.
+			return content, newClonedMetaError(needed.First)
+		}
 		return content, err
 	}
 	readClone := func(ctx context.Context, origin clonesource.Origin, source *inputSource) (ledgerContent, error) {
@@ -271,9 +274,28 @@ func matchesDigests(ledgers []chain.Ledger, digests *protocol.CloneDigests) bool
 	return true
 }
 
+// contradictsDigests reports whether ledgers, which are not stitched, have meta that differs from the known l.CloneDigests.
+func (l *lease) contradictsDigests(ledgers []chain.Ledger) bool {
+	first, last := ledgers[0].Sequence, min(ledgers[len(ledgers)-1].Sequence, l.CloneDigests.Last)
+	if _, isKnown := l.CloneDigests.ByLedger[last]; !isKnown || last < first || ledgers[0].Meta == nil {
+		return false
+	}
+	if l.countStitchedLedgers(first) > 0 || first <= l.node.getStitchedLedger() {
+		return false // confirmStitchedMeta selects their meta.
+	}
+	canonical := slices.Clone(ledgers[:last-first+1])
+	for index := range canonical {
+		var err error
+		if canonical[index], err = ledgermeta.Canonicalize(slices.Clone(canonical[index].Meta)); err != nil {
+			return false // The engine rejects it, and names its source.
+		}
+	}
+	return !matchesDigests(canonical, &l.CloneDigests)
+}
+
 // addClonedMeta returns start, which may be nil, with its meta if the engine needs that to load a snapshot.
 func (l *lease) addClonedMeta(start *chain.Ledger) (*chain.Ledger, error) {
-	if start == nil || start.Meta != nil || !l.needsClonedMeta(start) {
+	if start == nil || start.Meta != nil || !l.needsClonedMeta(start) || l.node.meta.HasNetwork() {
 		return start, nil
 	}
 	ledgers, err := l.fetchLedgerContent(l.ctx, []chain.Ledger{*start}, true, func(context.Context, []chain.Ledger) error { return nil })

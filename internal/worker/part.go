@@ -52,6 +52,7 @@ func findFailedPart(err error) *protocol.Part {
 // probePart runs a LeaseProbe. It reads the part as the other leases do, and so from the same sources.
 func (l *lease) probePart(ctx context.Context, part protocol.Part) (err error) {
 	ctx = mirror.WithProbe(ctx)
+	l.node.oldestNetworkLedger.Store(0) // The URL may lead to a server with a longer window by now.
 	if part.Kind == protocol.PartContent {
 		_, err = l.fetchInput(ctx, part.Anchor, func(int64) {})
 		return err
