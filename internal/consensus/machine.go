@@ -33,8 +33,8 @@ type machine struct {
 
 	// quorumTime is the last tick with a quorum, or the start.
 	quorumTime time.Time
-	// helloCount selects the next store to greet.
-	helloCount int
+	// helloCount selects the next store to greet, and relayCount the next relay to try.
+	helloCount, relayCount int
 	// toldCause is the last message.Cause, of the time toldTime.
 	toldCause string
 	toldTime  time.Time
@@ -92,6 +92,7 @@ func (m *machine) tick(now time.Time) {
 		m.heartbeatTime = now
 		m.peers.deleteAbsent(now)
 		m.sendHellos()
+		m.greetRelayedPeers()
 		m.repeatRead()
 		m.repeatColdStart()
 	}
@@ -101,8 +102,26 @@ func (m *machine) tick(now time.Time) {
 // receive handles a message of sender.
 func (m *machine) receive(now time.Time, sender Process, received *message) {
 	m.now = now
+	m.receiveThrough(nil, sender, received)
+	if received.Kind == kindRelayed && m.fatalError == nil {
+		m.receiveThrough(m.peers[sender.ProcessID], received.Relayed.Process, received.Relayed.Message)
+	}
+}
+
+// receiveThrough handles a message that relay has passed on, or with nil one from a direct link.
+func (m *machine) receiveThrough(relay *peer, sender Process, received *message) {
+	// Two configured addresses may lead to this process itself.
+	if sender.ProcessID == m.self.ProcessID {
+		return
+	}
+	now := m.now
 	wasLive := m.peers[sender.ProcessID] != nil && m.peers[sender.ProcessID].isLive(now)
 	p := m.peers.recordHeader(now, sender, received.Header)
+	if relay == nil {
+		p.directTime = now
+	} else {
+		p.relayID = relay.ProcessID
+	}
 	if received.Recipient == m.self.ProcessID {
 		p.roundTrip = now.Sub(m.startTime) - received.Header.EchoTime
 	}
@@ -146,6 +165,9 @@ func (m *machine) dispatch(p *peer, received *message) {
 		m.sendToPeer(p, &message{Kind: kindAnswer, Cause: m.describeRefusal(p)})
 		m.reconcile()
 		return
+	case kindRelay:
+		m.receiveRelay(p, received.Relayed)
+		return
 	case kindProbe:
 		m.sendToPeer(p, &message{Kind: kindReport, State: encodeValue(m.disk.stored)})
 		return
@@ -180,9 +202,12 @@ func (m *machine) dispatch(p *peer, received *message) {
 func (m *machine) disconnect(now time.Time, processID uint64) {
 	m.now = now
 	p := m.peers[processID]
-	if p == nil {
+	// A link that has been silent may end long after a relay has replaced it.
+	if p == nil || m.findRelay(p) != nil {
 		return
 	}
+	p.directTime = time.Time{}
+	p.relayID = 0
 	p.isDisconnected = true
 	if m.group != nil {
 		m.forgetLeader(p)
@@ -234,9 +259,11 @@ func (m *machine) sendHellos() {
 		addresses = append(addresses, m.listLeaderCandidates()...)
 	}
 	slices.Sort(addresses)
-	for _, address := range slices.Compact(addresses) {
+	addresses = slices.Compact(addresses)
+	for _, address := range addresses {
 		m.sendToAddress(address, &message{Kind: kindHello})
 	}
+	m.greetThroughRelay(addresses)
 }
 
 // listLeaderCandidates returns the addresses of the last voters, and of the raft leaders that peers follow.
@@ -263,8 +290,25 @@ func (m *machine) sendToAddress(address string, sent *message) {
 
 func (m *machine) sendToPeer(p *peer, sent *message) { m.sendToProcess(p.Process, sent) }
 
-// sendToProcess adds the header to sent, and queues it.
 func (m *machine) sendToProcess(recipient Process, sent *message) {
+	if relay := m.findRelay(m.peers[recipient.ProcessID]); relay != nil {
+		m.sendThrough(relay, recipient, sent)
+		return
+	}
+	m.sendDirectly(recipient, sent)
+}
+
+// sendDirectly adds the header to sent, and queues it.
+func (m *machine) sendDirectly(recipient Process, sent *message) {
+	m.addHeader(recipient, sent)
+	if recipient.ProcessID == m.self.ProcessID {
+		m.loopback = append(m.loopback, sent)
+		return
+	}
+	m.outbox = append(m.outbox, outgoing{recipient.Address, recipient.ProcessID, sent})
+}
+
+func (m *machine) addHeader(recipient Process, sent *message) {
 	sent.Header = header{
 		Incarnation: m.incarnation, Position: m.disk.stored.Position, Lineage: m.disk.stored.getLineage(),
 		IsLeadingARound: m.trigger.round != nil, WriteFailure: m.disk.describeFailure(m.now), SendTime: m.now.Sub(m.startTime),
@@ -272,13 +316,8 @@ func (m *machine) sendToProcess(recipient Process, sent *message) {
 	if m.hasQuorum() {
 		sent.Header.LeaderAddress = m.getLeader().Address
 	}
-	if recipient.ProcessID == m.self.ProcessID {
-		m.loopback = append(m.loopback, sent)
-		return
-	}
 	if p := m.peers[recipient.ProcessID]; p != nil {
 		sent.Recipient = p.ProcessID
 		sent.Header.EchoTime = p.header.SendTime + m.now.Sub(p.heardTime)
 	}
-	m.outbox = append(m.outbox, outgoing{recipient.Address, recipient.ProcessID, sent})
 }

@@ -16,6 +16,8 @@ const (
 	kindCheck                           // Ballot
 	kindChecked                         // Ballot; the header says whether the sender is still sealed
 	kindInstall                         // Ballot and State
+	kindRelay                           // Relayed, which the recipient passes on
+	kindRelayed                         // Relayed, which the sender has passed on
 )
 
 // message is what one member sends to another. It may be lost, late or repeated.
@@ -36,7 +38,8 @@ type message struct {
 	// State is encoded.
 	State []byte `cbor:",omitempty"`
 	// Cause is why the recipient has no quorum, if the sender knows that.
-	Cause string `cbor:",omitempty"`
+	Cause   string   `cbor:",omitempty"`
+	Relayed *relayed `cbor:",omitempty"`
 }
 
 // header is the condition of a message's sender.

@@ -18,6 +18,9 @@ type peer struct {
 	roundTrip time.Duration
 	// isDisconnected is true from the end of its last link until its next message. A killed process needs no timeout.
 	isDisconnected bool
+	// directTime is when it was last heard on a direct link that has not ended. relayID is the process that last relayed for it.
+	directTime time.Time
+	relayID    uint64
 	// report is its State as of its last kindReport.
 	report *State
 }
@@ -31,6 +34,8 @@ func (p *peer) getTimeout() time.Duration {
 func (p *peer) isLive(now time.Time) bool {
 	return !p.isDisconnected && now.Sub(p.heardTime) < p.getTimeout()
 }
+
+func (p *peer) hasDirectLink(now time.Time) bool { return now.Sub(p.directTime) < p.getTimeout() }
 
 // peerTable holds the peers by process ID.
 type peerTable map[uint64]*peer
