@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// slowWriteTimeout is the duration of a write after which a member gives up its vote. A disk that is merely busy stays below it.
+const slowWriteTimeout = 2 * FailureTimeout
+
 // disk tracks the writes of a member's State. One is in progress at most, and it takes the newest State.
 type disk struct {
 	// stored is the State with the highest position that this process has had. savedPosition is that of the durable one.
@@ -40,15 +43,15 @@ func (d *disk) endWrite(now time.Time, written *State, err error) {
 	}
 	d.savedPosition = written.Position
 	d.failure = ""
-	if duration > FailureTimeout {
+	if duration > slowWriteTimeout {
 		d.failure = fmt.Sprintf("the last write took %v", duration.Round(tickInterval))
 	}
 }
 
 // describeFailure returns why this member should not vote, or "".
 func (d *disk) describeFailure(now time.Time) string {
-	if !d.writeTime.IsZero() && now.Sub(d.writeTime) > FailureTimeout {
-		return fmt.Sprintf("a write has not returned within %v", FailureTimeout)
+	if !d.writeTime.IsZero() && now.Sub(d.writeTime) > slowWriteTimeout {
+		return fmt.Sprintf("a write has not returned within %v", slowWriteTimeout)
 	}
 	return d.failure
 }
