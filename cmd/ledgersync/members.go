@@ -75,8 +75,9 @@ func newMemberRemoveCommand() *cobra.Command {
 hold the newest watermark. Status names those. This command states that they will not return.
 NAME is a store's name, or a coordinator's name or address.
 
-If the lost members held a majority of the votes, the command also needs --unsafe. Make sure that they
-are stopped: if they still run, their clients get a stale watermark. The watermark may fall.
+Two or more members may hold a majority of the votes, so their removal also needs --unsafe. Make sure
+that they are stopped: if they still run, their clients get a stale watermark. The watermark may fall.
+Any removal needs --unsafe if every running member has an empty disk.
 
 The exit code is 0 once the node runs without them, and 4 if it still waits for another member.`,
 		Example: "  ledgersync member remove --config ledgersync.toml --lost store-2",
@@ -104,6 +105,6 @@ The exit code is 0 once the node runs without them, and 4 if it still waits for 
 	}
 	target.addFlags(command)
 	command.Flags().BoolVar(&isLost, "lost", false, "state that the member is permanently gone")
-	command.Flags().BoolVar(&isUnsafe, "unsafe", false, "remove it even if the lost members held a majority of the votes")
+	command.Flags().BoolVar(&isUnsafe, "unsafe", false, "remove them even if the newest watermark may be lost with them")
 	return makeConfigurable(command)
 }

@@ -230,7 +230,7 @@ func TestLostMajorityIsRemovedOnlyAsUnsafe(t *testing.T) {
 	c.administer("member", "remove", lost[0]).requireExit(t, exitUsage, "--lost is required")
 	c.administer("member", "remove", "--lost", lost[0]).requireExit(t, exitNotDurable, lost[1])
 	testutil.WaitUntilWithin(t, testTimeout, "the refusal of a lost majority", func() bool {
-		removal := c.administer("member", "remove", "--lost", lost[0], lost[1])
+		removal := c.administer("member", "remove", "--lost", lost[1])
 		if removal.waitForExit(); removal.ProcessState.Success() {
 			t.Fatalf("expected a refusal without --unsafe, actual %s", removal.output.String())
 		}

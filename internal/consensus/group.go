@@ -116,7 +116,8 @@ func (m *machine) receiveRaft(p *peer, received *message) {
 	g.senders[decoded.GetFrom()] = p.Process
 	g.leadership.recordActivity(decoded.GetFrom(), m.now)
 	_ = g.Step(decoded) // fails for a reply from a removed node
-	if g.BasicStatus().Lead == decoded.GetFrom() {
+	// Raft answers the reads of a removed node too, which gets no entries.
+	if g.BasicStatus().Lead == decoded.GetFrom() && decoded.GetType() != pb.MsgReadIndexResp {
 		g.leaderID = decoded.GetFrom()
 		g.leaderTime = time.Time{}
 		if received.Header.hasQuorum() {

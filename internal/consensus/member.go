@@ -306,7 +306,7 @@ func buildProposal(base *protocol.Record, change func(*protocol.Record) error) (
 }
 
 // DeclareLost lets this coordinator's next cold start proceed without the absent members of the given name, or the coordinator
-// with that address. isUnsafe states that the lost members no longer run, and is needed if they held a majority of the votes.
+// with that address. isUnsafe states that the lost members no longer run, and is needed for several, or if no report has a record.
 // It returns ErrHasQuorum while the group works. Any other error tells the operator why the request is refused.
 func (m *Member) DeclareLost(name string, isUnsafe bool) (err error) {
 	m.handleEvent(func(now time.Time) { err = m.machine.declareLost(now, name, isUnsafe) })

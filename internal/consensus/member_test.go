@@ -108,6 +108,61 @@ func TestColdStartWaitsForAbsentStoreUntilItIsDeclaredLost(t *testing.T) {
 	})
 }
 
+func TestRunningMajorityIsNotRemovedBecauseOfOldDisks(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		t.Run(fmt.Sprint("empty: ", isEmpty), func(t *testing.T) {
+			runCluster(t, 3, 1, func(c *testCluster) {
+				c.kill("s2")
+				c.waitForVoters("c0", "coordinator c0", "store s0", "store s1")
+				c.setWatermark("c0", 1)
+				oldDisk := c.hosts["c0"].readDisk()
+				if isEmpty {
+					oldDisk = State{}
+				}
+				c.start("s2")
+				c.waitForVoters("c0", "store s0", "store s1", "store s2")
+				c.setWatermark("c0", 5)
+				defer c.network.Partition([]string{"c0", "s0"}, []string{"s1", "s2"})()
+				c.kill("c0", "s0")
+				c.hosts["c0"].writeDisk(oldDisk)
+				c.hosts["s0"].writeDisk(oldDisk)
+				c.start("c0", "s0")
+				c.expectUnavailable("s0", "waiting for store s1, store s2")
+				err := errors.Join(c.hosts["c0"].DeclareLost("s1", false), c.hosts["c0"].DeclareLost("s2", false))
+				if !strings.Contains(fmt.Sprint(err), "--unsafe") {
+					c.t.Fatalf("expected a refusal that names --unsafe, actual %v", err)
+				}
+				c.expectUnavailable("s0", "store s2")
+			})
+		})
+	}
+}
+
+func TestRemovalBesideEmptyDisksIsUnsafe(t *testing.T) {
+	runCluster(t, 2, 1, func(c *testCluster) {
+		c.setWatermark("c0", 5)
+		c.kill(c.listAll()...)
+		c.hosts["c0"].writeDisk(State{})
+		c.hosts["s0"].writeDisk(State{})
+		c.start("c0", "s0")
+		c.expectUnavailable("s0", "waiting for store s1")
+		if err := c.hosts["c0"].DeclareLost("s1", false); !strings.Contains(fmt.Sprint(err), "--unsafe") {
+			c.t.Fatalf("expected a refusal that names --unsafe, actual %v", err)
+		}
+		mustNotFail(c.hosts["c0"].DeclareLost("s1", true))
+		c.expectWatermark(0, time.Second, "c0", "s0")
+	})
+}
+
+func TestRemovedStoreThatKeepsReadingNamesItsRemoval(t *testing.T) {
+	runCluster(t, 4, 1, func(c *testCluster) {
+		c.setStoreState("s3", protocol.MemberRemoved)
+		time.Sleep(protocol.HeartbeatInterval)
+		c.setWatermark("c0", 5)
+		c.expectUnavailable("s3", "not a member")
+	})
+}
+
 func TestLastStoreCannotBeDeclaredLost(t *testing.T) {
 	runCluster(t, 1, 1, func(c *testCluster) {
 		c.kill("s0")

@@ -15,7 +15,7 @@ type roster struct {
 	coordinatorAddresses []string
 	// lost holds the absent members that an operator has declared lost. Its array is never modified.
 	lost []memberKey
-	// isUnsafe is true if the operator has also stated that lost members with a majority of the votes no longer run.
+	// isUnsafe is true if the operator has also stated that the lost members no longer run.
 	isUnsafe bool
 }
 
@@ -63,12 +63,17 @@ func (r *roster) checkLosses(reports []report) error {
 	if r.isUnsafe {
 		return nil
 	}
-	// A quorum that is not sealed could still commit.
-	for _, voters := range newest.listVoterSets() {
-		if isMajority(voters, func(voter Node) bool { return isGone(voter.memberKey) }) {
-			return fmt.Errorf("the lost members (%s) had a majority of the votes. If they still run, they report another watermark than this "+
-				"side. Make sure that they are stopped, and repeat the command with --unsafe", joinMembers(r.lost))
-		}
+	gone := slices.DeleteFunc(slices.Clone(r.lost), func(key memberKey) bool {
+		return slices.ContainsFunc(reports, func(heard report) bool { return heard.memberKey == key || heard.Address == key.Name })
+	})
+	// A quorum that is not sealed could still commit. Any two members may be one, since the reports may predate their votes.
+	if 2*len(gone) > smallVoterCount {
+		return fmt.Errorf("the lost members (%s) may have a majority of the votes. If they still run, they report another watermark than this "+
+			"side. Make sure that they are stopped, and repeat the command with --unsafe", joinMembers(gone))
+	}
+	if len(gone) > 0 && newest.Position == (Position{}) {
+		return fmt.Errorf("no running member has a record, so without %s the node starts again from ledger 0. Check the --data of the "+
+			"running members; if that is intended, repeat the command with --unsafe", joinMembers(gone))
 	}
 	return nil
 }

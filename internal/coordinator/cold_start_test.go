@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -270,7 +271,10 @@ func TestEmptyMajorityFormsANodeOnlyOnceTheIntactStoreIsDeclaredLost(t *testing.
 		stopStores(stores[2])
 		n.replaceWithNewNode(stores[:2]...)
 		n.requireUnavailable(lateDuration, "store-c")
-		_, err := n.removeLost("store-c", false)
+		if _, err := n.removeLost("store-c", false); err == nil || !strings.Contains(err.Error(), "--unsafe") {
+			t.Fatalf("expected a refusal that names --unsafe, actual %v", err)
+		}
+		_, err := n.removeLost("store-c", true)
 		requireNoError(t, err)
 		n.requireWatermark(0)
 		n.waitForMembers("store-a", "store-b")

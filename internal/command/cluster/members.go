@@ -27,6 +27,11 @@ var ErrRemovalPending = errors.New("the removal is not durable yet, and a restar
 // RemoveLostMembers does what the command "member remove --lost" does. It returns nil only once the node has a quorum, and no store
 // with one of names. The running node forgets an absent coordinator by itself.
 func RemoveLostMembers(ctx context.Context, credentials *transport.Credentials, addresses, names []string, isUnsafe bool) error {
+	// The coordinators would keep the first declaration, and act on it after they have refused the second.
+	if len(names) > 1 && !isUnsafe {
+		return fmt.Errorf("%d members may have a majority of the votes. If they still run, they report another watermark than the others. "+
+			"Make sure that they are stopped, and repeat the command with --unsafe", len(names))
+	}
 	for _, name := range names {
 		reply, err := DeclareLost(ctx, credentials, addresses, protocol.RemoveLostRequest{Name: name, IsUnsafe: isUnsafe})
 		if err != nil {

@@ -15,7 +15,7 @@ import (
 type removalAnswer struct{ reply *protocol.RemoveLostReply }
 
 // removeAtStubs runs RemoveLostMembers against one coordinator for each of answers. The first leads, and reports status.
-func removeAtStubs(t *bubble.T, name string, status *protocol.Status, answers ...removalAnswer) error {
+func removeAtStubs(t *bubble.T, names string, status *protocol.Status, answers ...removalAnswer) error {
 	credentials, err := transport.DeriveCredentials([]byte(strings.Repeat("ab", 32)))
 	if err != nil {
 		t.Fatal(err)
@@ -39,7 +39,7 @@ func removeAtStubs(t *bubble.T, name string, status *protocol.Status, answers ..
 		addresses = append(addresses, listener.Addr().String())
 		go func() { _ = transport.Serve(t.Context(), listener, credentials, mux) }()
 	}
-	return RemoveLostMembers(t.Context(), credentials.WithDialer(t.Dial), addresses, []string{name}, false)
+	return RemoveLostMembers(t.Context(), credentials.WithDialer(t.Dial), addresses, strings.Fields(names), false)
 }
 
 func TestOutcomeOfARemovalAgreesWithTheNode(t *testing.T) {
@@ -53,19 +53,20 @@ func TestOutcomeOfARemovalAgreesWithTheNode(t *testing.T) {
 		},
 	}
 	for description, test := range map[string]struct {
-		name          string
+		names         string
 		answers       []removalAnswer
 		expectedError string
 	}{
 		"a cold start overtakes a request": {"store-1", []removalAnswer{refused, accepted, refused}, ""},
 		"every coordinator refuses":        {"store-1", []removalAnswer{refused, refused, refused}, "not an absent member"},
+		"several members":                  {"store-1 store-2", []removalAnswer{accepted}, "--unsafe"},
 		"absent coordinator":               {"coordinator-2", []removalAnswer{running, running}, ""},
 		"standby coordinator":              {"coordinator-1", []removalAnswer{running, running}, "is connected"},
 		"leading coordinator":              {"coordinator-0", []removalAnswer{running, running}, "so it is not lost"},
 	} {
 		t.Run(description, func(t *testing.T) {
 			bubble.Run(t, func(t *bubble.T) {
-				err := removeAtStubs(t, test.name, status, test.answers...)
+				err := removeAtStubs(t, test.names, status, test.answers...)
 				if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 					t.Fatalf("expected the error %q, actual %v", test.expectedError, err)
 				}

@@ -42,7 +42,7 @@ const RemoveLostProcedure = "/ledgersync.Coordinator/RemoveLost"
 type RemoveLostRequest struct {
 	// Name is that of a store, or the name or address of a coordinator.
 	Name string
-	// IsUnsafe permits the removal of a majority of the voters.
+	// IsUnsafe permits the removal of several members, or of the only one with a record.
 	IsUnsafe bool
 }
 

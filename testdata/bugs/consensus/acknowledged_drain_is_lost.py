@@ -16,7 +16,7 @@ def main() -> bool:
 
     def remove_member(name: str) -> int:
         require(wait_until(lambda: send_request(cluster.get_url("c0"))[0], 20), "c0 listens")
-        exit_code = cluster.run_admin("member", "remove", "--lost", name).returncode
+        exit_code = cluster.run_admin("member", "remove", "--lost", name, "--unsafe").returncode  # Two members need it.
         require(exit_code in (0, 4), f"the removal of {name} is complete or pending")
         return exit_code
 
