@@ -204,7 +204,8 @@ func TestColdStartWaitsOnlyForRecentlyPresentCoordinators(t *testing.T) {
 }
 
 func TestTermMovesToAnotherCoordinator(t *testing.T) {
-	for fault, timeout := range map[string]time.Duration{"kill": 100 * time.Millisecond, "partition": 2 * time.Second, "deaf": 2 * time.Second} {
+	timeouts := map[string]time.Duration{"kill": 100 * time.Millisecond, "partition": 2 * time.Second, "deaf": 2 * time.Second}
+	for fault, timeout := range timeouts {
 		t.Run(fault, func(t *testing.T) {
 			runCluster(t, 3, 3, func(c *testCluster) {
 				holder, term := c.waitForTerm(time.Second, c.coordinators...)
