@@ -55,7 +55,7 @@ Four fast clients, alternately on both builds, three times 1.5 s each. Throughpu
 | `/v1/meta`, 90 MB | 32 to 34 | 28 to 35 |
 | `getLedgers` | 5.1 to 5.4 | 4.9 to 6.4 |
 | `getTransactions` | 1.2 to 1.9 | 1.4 to 1.8 |
-| 200 transactions of history | 5.7 to 5.8 | 6.8 to 7.5 |
+| 200 transactions of history | 5.7 to 5.8; in six more runs 4.3 to 6.5 | 6.8 to 7.5; then 4.6 to 8.4 |
 | A CSV statement | 245 to 306 | 298 to 343 |
 
 ## Tests of the deleted mechanisms

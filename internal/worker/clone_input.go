@@ -14,6 +14,7 @@ import (
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
@@ -102,6 +103,9 @@ func newOriginReader(origin clonesource.Origin) ledgerReader {
 		expected := ledgers.First
 		return origin.ReadMeta(ctx, ledgers, func(record []byte) error {
 			ledger, err := ledgermeta.Canonicalize(slices.Clone(record))
+			if unreadable := archive.ExplainStatedMetaError(expected, record, err); unreadable != nil {
+				return unreadable
+			}
 			if err == nil && ledger.Sequence != expected {
 				err = fmt.Errorf("it is that of ledger %d", ledger.Sequence)
 			}

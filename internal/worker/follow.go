@@ -66,7 +66,7 @@ func (f *follower) followLedgers() error {
 			return err
 		}
 	}
-	return context.Cause(f.ctx)
+	return cmp.Or(context.Cause(f.ctx), f.poller.endErr)
 }
 
 func (f *follower) closePage(ledgers []chain.Ledger) (err error) {
@@ -178,13 +178,13 @@ func (f *follower) replayThrough(top chain.Anchor) error {
 		}
 	}
 	for f.replayer.ledger < last {
-		ledgers, err := input.takeCheckpoint(last)
-		if err != nil {
-			return err
+		ledgers, inputErr := input.takeCheckpoint(last)
+		if len(ledgers) == 0 || ledgers[len(ledgers)-1].Sequence <= f.replayer.ledger {
+			return inputErr
 		}
 		ledgers = ledgers[f.replayer.ledger+1-ledgers[0].Sequence:]
 		f.replayer.announceInput(ledgers, input)
-		if err := f.closeLedgers(ledgers, f.poller.getLatest()); err != nil {
+		if err := cmp.Or(f.closeLedgers(ledgers, f.poller.getLatest()), inputErr); err != nil {
 			return err
 		}
 	}

@@ -152,6 +152,7 @@ func (l *lease) classifyFailure(err error, result *protocol.LeaseResult) {
 	_, isDiskError := errors.AsType[*bucketlist.DiskError](err)
 	unsupported, isUnsupported := errors.AsType[*engine.UnsupportedError](err)
 	_, isUnknownProtocol := errors.AsType[*archive.UnknownProtocolError](err)
+	unreadable := archive.FindUnreadableLedger(err)
 	divergence, isDivergence := errors.AsType[*engine.DivergenceError](err)
 	switch file := getFileFailure(err); {
 	case vfs.IsDiskFull(err):
@@ -165,6 +166,8 @@ func (l *lease) classifyFailure(err error, result *protocol.LeaseResult) {
 		result.Outcome, result.File, result.Part = protocol.OutcomeNoGoodCopy, file, findFailedPart(err)
 	case isUnsupported:
 		result.Outcome, result.Ledger = protocol.OutcomeUnsupported, unsupported.Ledger
+	case unreadable != nil:
+		result.Outcome, result.Ledger = protocol.OutcomeUnsupported, unreadable.Ledger
 	case isUnknownProtocol:
 		result.Outcome = protocol.OutcomeUnsupported
 	case isDivergence:

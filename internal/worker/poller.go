@@ -9,6 +9,7 @@ import (
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/tip"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -37,11 +38,13 @@ type poller struct {
 	// latest is the newest ledger known to have closed.
 	latest       atomic.Uint32
 	failingSince time.Time
+	// endErr reports an unreadable ledger. It is set before pages is closed.
+	endErr error
 }
 
 func (p *poller) getLatest() chain.Sequence { return chain.Sequence(p.latest.Load()) }
 
-// pollLedgers sends pages from next on, until ctx ends.
+// pollLedgers sends pages from next on, until ctx ends or this build cannot read a ledger.
 func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 	var schedule pollSchedule
 	var windowStart chain.Sequence // of the last skip
@@ -53,11 +56,12 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 			continue
 		}
 		ledgers, err := network.GetLedgers(ctx, next, limit)
+		if unreadable := archive.FindUnreadableLedger(err); unreadable != nil {
+			p.endErr = unreadable
+			return
+		}
 		outside, isOutside := errors.AsType[*tip.OutOfWindowError](err)
-		// A failure below the window is retried before the ledgers are skipped, since the endpoint may have them.
-		// A window of one ledger only shows that the endpoint refuses the newest too.
-		isOverdue := margin > 0 || !p.failingSince.IsZero() && time.Since(p.failingSince) > belowWindowRetryTimeout
-		isOutside = isOutside && (outside.Cause == nil || isOverdue && outside.Window.Count() > 1)
+		isOutside = isOutside && p.isDefinite(outside, margin > 0)
 		if isOutside {
 			err = nil
 		}
@@ -99,6 +103,14 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 			wait.Sleep(ctx, max(schedule.getDelay(time.Now()), network.GetMinPollInterval()))
 		}
 	}
+}
+
+// isDefinite reports whether the endpoint lacks the ledger of outside.
+// A failure below the window is retried before the ledgers are skipped, since the endpoint may have them.
+// A window of one ledger only shows that the endpoint refuses the newest too.
+func (p *poller) isDefinite(outside *tip.OutOfWindowError, hasSkipped bool) bool {
+	isOverdue := hasSkipped || !p.failingSince.IsZero() && time.Since(p.failingSince) > belowWindowRetryTimeout
+	return outside.Cause == nil || isOverdue && outside.Window.Count() > 1
 }
 
 func (p *poller) releasePage(page ledgerPage) {

@@ -76,7 +76,7 @@ func (p *prefetcher) fillWindow(size int) {
 }
 
 // takeCheckpoint returns the next checkpoint, which must start at or below
-// end. It abandons the checkpoints above end.
+// end. It abandons the checkpoints above end. With an error it may return a prefix, as fetchInput does.
 func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) {
 	p.dropAbove(end)
 	p.releaseTakenBytes()
@@ -92,7 +92,7 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 	}
 	p.budget.releaseBytes(next.reservedBytes)
 	if next.err != nil {
-		return nil, next.err
+		return next.ledgers, next.err
 	}
 	now := time.Now()
 	for p.takeTimes = append(p.takeTimes, now); now.Sub(p.takeTimes[0]) > prefetchHorizon; {
@@ -147,8 +147,8 @@ func (p *prefetcher) stop() {
 	p.releases.Wait()
 }
 
-// fetchInput returns the engine input of the checkpoint of anchor, up to
-// anchor. It calls reserve with the estimated size before it fetches transactions.
+// fetchInput returns the engine input of the checkpoint of anchor, up to anchor. With an *archive.UnreadableLedgerError
+// it returns the ledgers before that one. It calls reserve with the estimated size before it fetches transactions.
 func (l *lease) fetchInput(ctx context.Context, anchor chain.Anchor, reserve func(sizeBytes int64)) ([]chain.Ledger, error) {
 	ledgers, err := l.node.source.getHeaders(ctx, anchor)
 	if err != nil {
@@ -164,8 +164,35 @@ func (l *lease) fetchInput(ctx context.Context, anchor chain.Anchor, reserve fun
 		sizeBytes *= metaSizeFactor
 	}
 	reserve(sizeBytes)
-	ledgers, err = l.fetchLedgerContent(ctx, ledgers, needsMeta, fillFromMirrors)
+	ledgers, err = fetchReadablePrefix(ledgers, func(headers []chain.Ledger) ([]chain.Ledger, error) {
+		return l.fetchLedgerContent(ctx, headers, needsMeta, fillFromMirrors)
+	})
 	return ledgers, wrapPartError(err, protocol.Part{Kind: protocol.PartContent, Anchor: anchor})
+}
+
+// fetchReadablePrefix returns the result of fetch for the longest prefix of headers that this build can read.
+// If that is not all of them, the error is an *archive.UnreadableLedgerError. After any other error there are no ledgers.
+func fetchReadablePrefix(headers []chain.Ledger, fetch func([]chain.Ledger) ([]chain.Ledger, error)) (_ []chain.Ledger, endErr error) {
+	for index := range headers {
+		if _, err := archive.ParseHeader(headers[index].Header); err != nil { // An anchored header fails only in an unknown form.
+			endErr = &archive.UnreadableLedgerError{Ledger: headers[index].Sequence, Cause: err}
+			headers = headers[:index]
+			break
+		}
+	}
+	for len(headers) > 0 {
+		ledgers, err := fetch(headers)
+		if err == nil {
+			return ledgers, endErr
+		}
+		unreadable := archive.FindUnreadableLedger(err)
+		if unreadable == nil {
+			return nil, err
+		}
+		endErr = unreadable
+		headers = headers[:min(max(int(unreadable.Ledger)-int(headers[0].Sequence), 0), len(headers)-1)]
+	}
+	return nil, endErr
 }
 
 // estimateInputBytes estimates the size of ledgers with their transactions from the growth of the fee pool.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -187,7 +188,7 @@ func (l *lease) replayChunk() (*replayer, error) {
 		return nil, err
 	}
 	if index := l.RetryCheckpoint.CheckpointIndex() - l.Range.First.CheckpointIndex(); l.RetryCheckpoint != 0 && index >= 0 && index < len(anchors) {
-		if _, err := l.fetchInput(l.ctx, anchors[index], func(int64) {}); err != nil {
+		if _, err := l.fetchInput(l.ctx, anchors[index], func(int64) {}); err != nil && archive.FindUnreadableLedger(err) == nil {
 			return nil, err
 		}
 	}
@@ -228,7 +229,7 @@ func (l *lease) replaySegment(r *replayer, input *prefetcher, sink *segmentSink)
 		l.setStage(stageInput)
 		ledgers, err := input.takeCheckpoint(end)
 		if err != nil {
-			return err
+			return cmp.Or(r.closeLedgers(ledgers[:min(len(ledgers), int(end-r.ledger))], end, 0, sink), err)
 		}
 		if ledgers[0].Sequence == aligned.First {
 			l.setStage(stageMemory)

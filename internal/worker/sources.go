@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -96,7 +97,7 @@ func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T,
 			if answer.err == nil && answer.index > mirrorIndex && failures[mirrorIndex] == nil && !skipsDelay {
 				l.node.outrunTime.Store(time.Now().UnixNano())
 			}
-			if answer.err == nil || answer.index == mirrorIndex && getFileFailure(answer.err) == nil {
+			if answer.err == nil || answer.index == mirrorIndex && !isSourceFailure(answer.err) {
 				return answer.value, answer.err
 			}
 			failures[answer.index] = answer.err
@@ -116,6 +117,11 @@ func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T,
 			return value, err
 		}
 	}
+}
+
+// isSourceFailure reports whether another source may succeed after the mirrors have failed with err.
+func isSourceFailure(err error) bool {
+	return getFileFailure(err) != nil || errors.Is(err, archive.ErrLedgerTooLarge)
 }
 
 func findMirrors[T any](sources []partSource[T]) int {
@@ -142,21 +148,27 @@ func combineFailures[T any](sources []partSource[T], failures []error, awaitsTra
 	if len(failures) < len(sources) {
 		return nil
 	}
-	mirrorFailure, hasFailed := errors.AsType[*mirror.NoGoodCopyError](failures[findMirrors(sources)])
-	if !hasFailed {
+	mirrorErr := failures[findMirrors(sources)]
+	if mirrorErr == nil {
 		return nil
 	}
-	combined := *mirrorFailure
+	var combined mirror.NoGoodCopyError
+	if mirrorFailure, isFileFailure := errors.AsType[*mirror.NoGoodCopyError](mirrorErr); isFileFailure {
+		combined = *mirrorFailure
+	}
 	for index, source := range sources {
 		switch err := failures[index]; {
 		case source.role == roleOptional && err == nil && awaitsOptional:
 			return nil
-		case source.role != roleRequired:
+		case source.role != roleRequired, archive.FindUnreadableLedger(err) != nil:
 		case err == nil, awaitsTransient && clonesource.ClassifyAnswer(err) == protocol.AnswerTransient:
 			return nil
 		default:
 			clonesource.AddAnswer(&combined.Failure, source.name, err)
 		}
+	}
+	if unreadable := archive.FindUnreadableLedger(errors.Join(failures...)); unreadable != nil {
+		return unreadable
 	}
 	return &combined
 }

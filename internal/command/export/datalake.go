@@ -165,7 +165,7 @@ func (e *lakeExporter) readMeta(ctx context.Context, digests *digestChain, last 
 		return nil
 	}
 	return e.client.Get(ctx, fmt.Sprintf("/v1/meta?from=%d&to=%d", first, last), func(body io.Reader) error {
-		records := archive.NewRecordReader(bufio.NewReader(body), archive.MaxRecordBytes)
+		records := archive.NewRecordReader(bufio.NewReader(body), archive.MaxLedgerBytes)
 		for ledger := first; ledger <= last; ledger++ {
 			meta, err := records.AppendNext(nil)
 			if err == nil && ledger == digests.next { // A repeated request starts from first again.

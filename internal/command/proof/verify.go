@@ -24,8 +24,7 @@ import (
 )
 
 const (
-	magic          = "ledgersync proof 1\n"
-	maxRecordBytes = 256 << 20
+	magic = "ledgersync proof 1\n"
 )
 
 // Report is what a proof establishes. It has nothing from meta, which no hash covers.
@@ -85,7 +84,7 @@ func (s *subject) encode() []byte {
 
 func readSubject(source io.Reader) (*subject, error) {
 	var records [5][]byte
-	reader := archive.NewRecordReader(source, maxRecordBytes)
+	reader := archive.NewRecordReader(source, archive.MaxLedgerBytes)
 	for index := range records {
 		var err error
 		if records[index], err = reader.AppendNext(nil); err != nil {

@@ -118,7 +118,7 @@ func (s *scanner) checkHeaders(ctx context.Context, checkpoint chain.Sequence) [
 
 // checkFraming checks what can be checked of a checkpoint file without its headers.
 func checkFraming(content io.Reader) error {
-	reader := archive.NewRecordReader(content, archive.MaxRecordBytes)
+	reader := archive.NewRecordReader(content, archive.MaxLedgerBytes)
 	var record []byte
 	for range chain.CheckpointLedgers + 1 {
 		var err error

@@ -86,7 +86,7 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 	} else if !hasSources {
 		if s.options.Meta.HasNetwork() { // Another endpoint may have a good copy.
 			findErr := s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, IsUnproven: true, Accept: accept})
-			if findErr == nil || isEnvironmentError(ctx, findErr) {
+			if findErr == nil || isEnvironmentError(ctx, findErr) || archive.FindUnreadableLedger(findErr) != nil {
 				return closed, findErr
 			}
 			if err = rejection; rejection == nil {

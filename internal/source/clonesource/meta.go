@@ -51,11 +51,11 @@ func (d *Directory) ReadMeta(ctx context.Context, ledgers chain.Range, visit fun
 // readMetaStream reads one record of body for each of ledgers, and closes it.
 func readMetaStream(body io.ReadCloser, ledgers chain.Range, visit func([]byte) error) (err error) {
 	defer body.Close()
-	records := archive.NewRecordReader(bufio.NewReader(body), archive.MaxRecordBytes)
+	records := archive.NewRecordReader(bufio.NewReader(body), archive.MaxLedgerBytes)
 	var meta []byte
-	for range ledgers.Count() {
+	for index := range ledgers.Count() {
 		if meta, err = records.AppendNext(meta[:0]); errors.Is(err, archive.ErrLimitExceeded) {
-			return newWrongDataError("the meta of ledgers %s: %w", ledgers, err)
+			return &archive.UnreadableLedgerError{Ledger: ledgers.First + chain.Sequence(index), Cause: archive.ErrLedgerTooLarge}
 		} else if err != nil {
 			return fmt.Errorf("read the meta of ledgers %s: %w", ledgers, err)
 		}

@@ -160,8 +160,9 @@ func (s *Source) HasNetwork() bool {
 
 // GetMeta sets Meta in ledgers, consecutive anchored ledgers of one checkpoint. It is
 // well-formed and states the anchored hash; the engine checks the rest.
-// The error is a *mirror.NoGoodCopyError, or the cause of ctx. If only the network could
-// have the ledgers and does not retain them, it is an *engine.UnsupportedError, which asks for a source.
+// The error is a *mirror.NoGoodCopyError, an *archive.UnreadableLedgerError, or the cause of ctx.
+// If only the network could have the ledgers and does not retain them, it is an *engine.UnsupportedError,
+// which asks for a source.
 func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 	if ledgers[0].Sequence < sep54.FirstLedger {
 		ledgers = ledgers[1:]
@@ -278,20 +279,19 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		}
 		s.reject(&r, cached.origin, contentErr)
 	}
+	var unreadable unreadableCopies
 	object := mirror.ObjectRequest{
 		Name: fmt.Sprintf("the meta of ledger %d", needed.First), Checkpoint: needed.First.Checkpoint(), Includes: includes, IsUnproven: r.isUnproven,
-		IsDue: func(name string) bool { return members[name].isDue(needed.First) },
+		IsDue: func(name string) bool { return members[name].isDue(needed.First) && !unreadable.contains(name) },
 		Locate: func(ctx context.Context, endpoint mirror.Endpoint) (string, []byte, error) {
-			return members[endpoint.URL].locate(ctx, endpoint, s.passphrase, needed)
+			path, content, err := members[endpoint.URL].locate(ctx, endpoint, s.passphrase, needed)
+			return path, content, unreadable.excuseError(endpoint.URL, err)
 		},
 		Verify: func(name, path string, content io.Reader) error {
 			served = members[name]
-			decoded, err := sep54.ReadBatch(content, int(served.getBatchSize()))
+			decoded, err := readBatch(ctx, content, served.getBatchSize(), r.ledgers)
 			if err != nil {
-				if unknown := archive.ExplainMetaError(&r.ledgers[len(r.ledgers)-1], err); unknown != nil {
-					return mirror.NewLocalError(unknown)
-				}
-				return err
+				return unreadable.excuseError(name, err)
 			}
 			if last := decoded.Ledgers.Last; last < needed.First && sep54.AlignRange(needed.First, served.getBatchSize()).Contains(last) {
 				return mirror.NewMissingError(fmt.Sprintf("missing (the batch ends at ledger %d)", last)) // as the last one of a lake may
@@ -318,7 +318,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		}
 		defer s.fetches.Release(1)
 	}
-	err = s.pool.FetchObject(ctx, object)
+	err = unreadable.explainFailure(s.pool.FetchObject(ctx, object))
 	// The cause of ctx may be the failure of a parallel fetch, which has named its members already.
 	if failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure && !errors.Is(context.Cause(ctx), failure) {
 		for index := range failure.Failure.Answers {

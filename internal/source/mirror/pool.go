@@ -77,7 +77,7 @@ type Pool struct {
 // NewPool returns a pool. It sends no request.
 func NewPool(config Config) (*Pool, error) {
 	pool := &Pool{client: newHTTPClient(), readAheadSlots: semaphore.NewWeighted(max(config.ReadAheadBytes/pieceBytes, minReadAheadPieces)), typicalBytes: make(map[archive.Category]float64)}
-	pool.largeRecords, pool.getFreeBytes = semaphore.NewWeighted(archive.MaxRecordBytes), config.GetFreeBytes
+	pool.largeRecords, pool.getFreeBytes = semaphore.NewWeighted(archive.LargeLedgerBytes), config.GetFreeBytes
 	pool.spoolDirectory = config.SpoolDirectory
 	if err := pool.Configure(config); err != nil {
 		return nil, err

@@ -52,13 +52,14 @@ func (g *recordGuard) Read(buffer []byte) (int, error) {
 		return count, err
 	}
 	g.markBytes, g.remainingBytes = 0, int64(binary.BigEndian.Uint32(g.mark[:])&math.MaxInt32)
-	if g.remainingBytes > largeRecordBytes && g.remainingBytes <= archive.MaxRecordBytes { // The consumer rejects a larger one.
+	if g.remainingBytes > largeRecordBytes && g.remainingBytes <= archive.MaxLedgerBytes { // The consumer rejects a larger one.
 		ctx, cancel := context.WithTimeout(g.ctx, largeRecordTimeout)
 		defer cancel()
-		if g.isPostponed = g.budget.Acquire(ctx, g.remainingBytes) != nil; g.isPostponed {
+		sizeBytes := min(g.remainingBytes, archive.LargeLedgerBytes) // A larger record is read alone.
+		if g.isPostponed = g.budget.Acquire(ctx, sizeBytes) != nil; g.isPostponed {
 			return 0, errPostponed
 		}
-		g.reservedBytes = g.remainingBytes
+		g.reservedBytes = sizeBytes
 	}
 	return count, err
 }

@@ -95,7 +95,8 @@ func (c *checker) compareLakeObject(ctx context.Context, key string, first chain
 	if err != nil {
 		return false, err
 	}
-	if batch, err := sep54.ReadBatch(bytes.NewReader(content), sep54.MaxLedgersPerBatch); err == nil && !c.skipIfAhead(key, batch.Ledgers.First) {
+	options := sep54.ReadOptions{LedgerCount: sep54.MaxLedgersPerBatch}
+	if batch, err := sep54.ReadBatch(ctx, bytes.NewReader(content), options); err == nil && !c.skipIfAhead(key, batch.Ledgers.First) {
 		ledger := min(batch.Ledgers.Last, c.status.Watermark)
 		if hash, err := ledgermeta.GetLedgerHash(batch.Records[ledger-batch.Ledgers.First]); err == nil {
 			return true, c.compareHash(ctx, key, ledger, hash)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -19,12 +18,15 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
 const (
-	// maxReplyBytes bounds one reply. A ledger of the public network takes a few MiB.
-	maxReplyBytes = 256 << 20
+	// maxReplyBytes bounds one reply: the largest ledger in base64, and its other fields. One of the public network takes a few MiB.
+	maxReplyBytes = (archive.MaxLedgerBytes+2)/3*4 + 64<<10
+	// largeReplyBytes is the size from which a reply needs archive.LargeInputSlot. A page of ordinary ledgers stays below it.
+	largeReplyBytes = 4 * archive.LargeLedgerBytes
 	// defaultStallTimeout is how long a call may receive nothing.
 	defaultStallTimeout = httpclient.StallTimeout / 2
 	// maxMessageCharacters bounds the endpoint's text in an error.
@@ -206,12 +208,13 @@ func (c *endpoint) exchangeMessages(ctx context.Context, method string, paramete
 		c.breaker.RecordRetryAfter(response.StatusCode, cmp.Or(delay, defaultRetryDelay)+rand.N(defaultRetryDelay/2))
 		return fmt.Errorf("HTTP status %d: %w", response.StatusCode, errRateLimited)
 	}
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes+1))
-	if err != nil {
+	var slot archive.LargeInputSlot
+	defer slot.Release()
+	content, err := readReply(ctx, response.Body, &slot)
+	if errors.Is(err, errReplyTooLarge) {
 		return err
-	}
-	if len(content) > maxReplyBytes {
-		return fmt.Errorf("the reply exceeds %d bytes", maxReplyBytes)
+	} else if err != nil {
+		return c.redactError(err)
 	}
 	reply := struct {
 		Result any       `json:"result"`
@@ -226,6 +229,9 @@ func (c *endpoint) exchangeMessages(ctx context.Context, method string, paramete
 		return statusError(response.StatusCode)
 	case err != nil:
 		return fmt.Errorf("the reply is not Stellar RPC: %w", c.redactError(err))
+	}
+	if page, isPage := result.(compactor); isPage {
+		page.compact()
 	}
 	return nil
 }

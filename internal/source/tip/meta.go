@@ -16,7 +16,11 @@ import (
 // against its header. If only the header and the set are valid, it has no Results
 // and no Meta, since execution needs neither. It retains nothing of meta.
 func extractInput(meta []byte) (chain.Ledger, error) {
-	if ledger, err := ledgermeta.Canonicalize(meta); err == nil {
+	if len(meta) > archive.MaxLedgerBytes {
+		return chain.Ledger{}, archive.ErrLedgerTooLarge
+	}
+	ledger, metaErr := ledgermeta.Canonicalize(meta)
+	if metaErr == nil {
 		return ledger, nil
 	}
 	if len(meta) == 0 {
@@ -26,7 +30,7 @@ func extractInput(meta []byte) (chain.Ledger, error) {
 	var set xdrcursor.TransactionSet
 	cursor := xdrcursor.Cursor(meta)
 	if err := xdrcursor.Try(func() { _, headerRecord, set = cursor.ReadMetaStart() }); err != nil {
-		return chain.Ledger{}, fmt.Errorf("parse the header and the transaction set in its meta: %w", err)
+		return chain.Ledger{}, fmt.Errorf("parse the header and the transaction set in its meta: %w (%w)", err, metaErr)
 	}
 	ledger, err := archive.NewLedger(bytes.Clone(headerRecord))
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -150,10 +151,7 @@ func (c *endpoint) getAnchor(ctx context.Context, ledger chain.Sequence) (chain.
 }
 
 func (c *endpoint) getLedgers(ctx context.Context, first chain.Sequence, limit int) ([]chain.Ledger, error) {
-	elements, err := getPage[struct {
-		Hash chain.Hash `json:"hash"`
-		Meta []byte     `json:"metadataXdr"`
-	}](ctx, c, first, limit)
+	elements, err := getPage[metaElement](ctx, c, first, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +159,12 @@ func (c *endpoint) getLedgers(ctx context.Context, first chain.Sequence, limit i
 	for index, element := range elements {
 		expected := first + chain.Sequence(index)
 		ledger, err := extractInput(element.Meta)
+		unreadable := archive.ExplainStatedMetaError(expected, element.Meta, err)
 		switch {
+		case unreadable != nil && index > 0:
+			return ledgers[:index], nil
+		case unreadable != nil:
+			return nil, unreadable
 		case err != nil:
 		case ledger.Sequence != expected || ledger.Hash != element.Hash:
 			err = fmt.Errorf("its meta has ledger %d with hash %s, expected hash %s", ledger.Sequence, ledger.Hash, element.Hash)
@@ -209,6 +212,13 @@ func getPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence
 		}
 		if err == nil {
 			return nil, cmp.Or(c.checkWindow(ctx, first, reply.Oldest, reply.Latest, nil), fmt.Errorf("network %s returned no ledgers from %d", c.name, first))
+		}
+		if errors.Is(err, errReplyTooLarge) && attempt.limit == 1 {
+			return nil, &archive.UnreadableLedgerError{Ledger: first, Cause: archive.ErrLedgerTooLarge}
+		} else if errors.Is(err, errReplyTooLarge) {
+			c.pageSizer.recordFailure(attempt, 0)
+			limit = 1
+			continue
 		}
 		refusal, isRefused := errors.AsType[*rpcError](err)
 		if !isRefused {

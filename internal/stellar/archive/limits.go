@@ -8,6 +8,12 @@ const (
 	MaxStateBytes = 1 << 20
 	// MaxHeaderRecordBytes bounds one header record.
 	MaxHeaderRecordBytes = 16 << 10
+	// MaxLedgerBytes bounds the meta of one ledger, and its record in a transactions or results file, from every kind of source.
+	MaxLedgerBytes = 512 << 20
+	// LargeLedgerBytes is the size above which a process reads one ledger at a time.
+	LargeLedgerBytes = 64 << 20
+	// MinCompactedBytes is the size from which meta loses what the node discards as soon as it is read.
+	MinCompactedBytes = 8 << 20
 	// MaxRecordBytes bounds every other record.
 	MaxRecordBytes = 64 << 20
 	// MaxCheckpointFileBytes bounds a transactions or results file, compressed or not.

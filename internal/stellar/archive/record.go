@@ -46,7 +46,7 @@ func SplitRecord(data []byte) (record, rest []byte, err error) {
 	if len(data) < RecordMarkBytes {
 		return nil, nil, fmt.Errorf("read record mark: %w", io.ErrUnexpectedEOF)
 	}
-	size, err := parseRecordMark(data, MaxRecordBytes)
+	size, err := parseRecordMark(data, MaxLedgerBytes)
 	if err != nil {
 		return nil, nil, err
 	}

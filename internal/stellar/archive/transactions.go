@@ -172,7 +172,7 @@ func readVerifiedRecords(content io.Reader, ledgers []chain.Ledger, verify func(
 		return nil, errors.New("read checkpoint file: no ledgers to verify")
 	}
 	stream := sequencedReader{
-		reader:     RecordReader{source: content, maxBytes: MaxRecordBytes},
+		reader:     RecordReader{source: content, maxBytes: MaxLedgerBytes},
 		checkpoint: ledgers[0].Sequence.CheckpointRange(),
 	}
 	records := make([][]byte, len(ledgers))
@@ -186,6 +186,9 @@ func readVerifiedRecords(content io.Reader, ledgers []chain.Ledger, verify func(
 			return nil, err
 		}
 		if records[index], err = verify(&header, record); err != nil {
+			if unknown, isUnknown := errors.AsType[*UnknownProtocolError](err); isUnknown {
+				err = &UnreadableLedgerError{Ledger: header.Sequence, Cause: unknown}
+			}
 			return nil, err
 		}
 	}

@@ -3,10 +3,7 @@ package archive
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
-
-	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -20,28 +17,19 @@ const (
 // UnknownProtocolError reports data that has its expected hash but that the XDR
 // definitions of this build cannot decode. If the hash is anchored, no mirror is at fault.
 type UnknownProtocolError struct {
-	Version uint32
+	Version uint32 // 0 if the data hides it
 	cause   error
 }
 
 func (e *UnknownProtocolError) Error() string {
+	if e.Version == 0 {
+		return fmt.Sprintf("its meta has an XDR version that this version does not know; upgrade ledgersync (%v)", e.cause)
+	}
 	return fmt.Sprintf("the ledger uses protocol %d, whose format this version does not know; upgrade ledgersync (%v)", e.Version, e.cause)
 }
 
 // newestKnownProtocol is the newest protocol of the XDR definitions of this build.
 const newestKnownProtocol = 30
-
-// ExplainMetaError returns an *UnknownProtocolError if cause, an error in decoding the meta of
-// an anchored ledger, is an unknown type in a protocol newer than this build. Otherwise it returns nil.
-func ExplainMetaError(ledger *chain.Ledger, cause error) error {
-	failure, isViewError := errors.AsType[*xdr.ViewError](cause)
-	if header := getHashedHeader(ledger.Header); isViewError && failure.Kind == xdr.ViewErrUnknownDiscriminant && header != nil {
-		if version := binary.BigEndian.Uint32(header); version > newestKnownProtocol {
-			return &UnknownProtocolError{Version: version, cause: cause}
-		}
-	}
-	return nil
-}
 
 // getHashedHeader returns the encoded LedgerHeader of a record that has its stored hash, or nil. It decodes nothing.
 func getHashedHeader(record []byte) []byte {

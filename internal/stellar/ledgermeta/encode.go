@@ -6,6 +6,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -26,6 +27,22 @@ func Canonicalize(meta []byte) (chain.Ledger, error) {
 	}
 	ledger.Meta = parsed.Encode()
 	return ledger, nil
+}
+
+// Compact returns large meta in its canonical form, which lacks the diagnostic events. It returns other meta
+// as it is, also if Verify fails, since the engine has the state with which it may still verify that.
+func Compact(meta []byte) []byte {
+	if len(meta) < archive.MinCompactedBytes {
+		return meta
+	}
+	var parsed Ledger // A pooled one would keep meta alive.
+	if parsed.Parse(meta) != nil {
+		return meta
+	}
+	if _, err := parsed.Verify(); err != nil {
+		return meta
+	}
+	return parsed.Encode()
 }
 
 // GetLedgerHash returns the ledger hash that a LedgerCloseMeta states.

@@ -70,7 +70,7 @@ type Ledger struct {
 
 	// parallelCount is the number of transactions in the parallel phase, which are the last.
 	parallelCount int
-	sizeBytes     int // of the input
+	sizeBytes     int // of the input, without its diagnostic events
 	changes       []Change
 	operations    [][]Change
 	keys          []byte

@@ -132,13 +132,17 @@ func (p *parser) readTransactionMeta(transaction *Transaction) {
 			transaction.ReturnValue = xdrcursor.ReadValue[xdr.ScValView](&p.Cursor)
 		}
 		if version == 3 {
-			xdrcursor.ReadValue[xdr.TransactionMetaV4DiagnosticEventsView](&p.Cursor)
+			p.skipDiagnosticEvents()
 		}
 	}
 	if version == 4 {
 		xdrcursor.ReadValue[xdr.TransactionMetaV4EventsView](&p.Cursor)
-		xdrcursor.ReadValue[xdr.TransactionMetaV4DiagnosticEventsView](&p.Cursor)
+		p.skipDiagnosticEvents()
 	}
+}
+
+func (p *parser) skipDiagnosticEvents() {
+	p.ledger.sizeBytes -= len(xdrcursor.ReadValue[xdr.TransactionMetaV4DiagnosticEventsView](&p.Cursor)) - wordBytes
 }
 
 func (p *parser) readChanges() []Change {

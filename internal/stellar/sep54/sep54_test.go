@@ -2,7 +2,9 @@ package sep54
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -74,7 +76,32 @@ func TestBatchIsSplitAndBounded(t *testing.T) {
 			t.Errorf("%s: expected an error", name)
 		}
 	}
-	if _, err := ReadBatch(compressStream(t, make([]byte, archive.MaxRecordBytes+1)), 1); !errors.Is(err, archive.ErrLimitExceeded) {
-		t.Errorf("a batch above the limit: expected %v, actual %v", archive.ErrLimitExceeded, err)
+	if _, err := DecodeBatch(compressStream(t, make([]byte, archive.MaxRecordBytes+1)), ledgers); err == nil {
+		t.Error("a bomb of zeros: expected an error")
+	}
+}
+
+// encodeStartOfLargeMeta returns meta up to a list that states an element for each word of sizeBytes.
+func encodeStartOfLargeMeta(t *testing.T, sizeBytes int) []byte {
+	record, err := xdr.LedgerCloseMeta{V0: &xdr.LedgerCloseMetaV0{}}.MarshalBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary.BigEndian.AppendUint32(record[:len(record)-4], uint32(sizeBytes/4))
+}
+
+type zeroReader struct{}
+
+func (zeroReader) Read(buffer []byte) (int, error) {
+	clear(buffer)
+	return len(buffer), nil
+}
+
+func TestEndlessLedgerIsRefusedAfterTheLedgersBeforeIt(t *testing.T) {
+	start := JoinBatch(2, [][]byte{encodeStartOfLargeMeta(t, 0), encodeStartOfLargeMeta(t, 2*archive.MaxLedgerBytes)})
+	batch, err := ReadBatch(t.Context(), io.MultiReader(bytes.NewReader(start), zeroReader{}), ReadOptions{LedgerCount: 2})
+	element, _ := errors.AsType[*ElementError](err)
+	if !errors.Is(err, archive.ErrLedgerTooLarge) || element.Ledger != 3 || len(batch.Records) != 1 {
+		t.Errorf("expected ledger 2 and a refusal of ledger 3, actual %d records and error %v", len(batch.Records), err)
 	}
 }

@@ -24,7 +24,7 @@ const (
 	// DefaultRetryTimeout outlasts a coordinator failover or the restart of a store.
 	DefaultRetryTimeout = 3 * httpclient.StallTimeout
 
-	maxReplyBytes = 512 << 20
+	maxReplyBytes = 3 * archive.MaxLedgerBytes
 	maxErrorBytes = 4 << 10
 )
 

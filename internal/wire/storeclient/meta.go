@@ -19,7 +19,7 @@ const MetaPath = "/store/meta"
 // stitched, or ErrNotFound if the first is not. ledgers is within one checkpoint.
 func (c *Client) FetchStitchedMeta(ctx context.Context, stores []protocol.StoreInfo, ledgers chain.Range) (records [][]byte, err error) {
 	err = c.fetchFromAny(ctx, stores, uint64(ledgers.First), fmt.Sprintf("%s/%d/%d", MetaPath, ledgers.First, ledgers.Last), func(content io.Reader) error {
-		reader := archive.NewRecordReader(bufio.NewReader(content), archive.MaxRecordBytes)
+		reader := archive.NewRecordReader(bufio.NewReader(content), archive.MaxLedgerBytes)
 		for records = nil; len(records) < ledgers.Count(); {
 			record, err := reader.AppendNext(nil)
 			if errors.Is(err, io.EOF) {

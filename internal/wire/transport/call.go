@@ -10,7 +10,8 @@ import (
 	"connectrpc.com/connect"
 )
 
-const maxMessageBytes = 256 << 20
+// maxMessageBytes fits the largest ledger, also in the base64 of a relayed reply.
+const maxMessageBytes = 1 << 30
 
 var (
 	handlerOptions = []connect.HandlerOption{

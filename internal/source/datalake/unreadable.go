@@ -1,0 +1,80 @@
+package datalake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/sep54"
+)
+
+// readBatch reads the batch with the first of ledgers, which are anchored. It ends before a later ledger that this build cannot read.
+func readBatch(ctx context.Context, content io.Reader, batchSize uint32, ledgers []chain.Ledger) (sep54.Batch, error) {
+	first, last := ledgers[0].Sequence, ledgers[len(ledgers)-1].Sequence
+	decoded, err := sep54.ReadBatch(ctx, content, sep54.ReadOptions{LedgerCount: int(batchSize), First: first, Compact: ledgermeta.Compact})
+	if ctx.Err() != nil && err != nil {
+		return decoded, mirror.NewLocalError(context.Cause(ctx))
+	}
+	element, isElementError := errors.AsType[*sep54.ElementError](err)
+	if !isElementError {
+		return decoded, err
+	}
+	if element.Ledger > last && decoded.Ledgers.Contains(first) { // Its own request has the header by which to judge it.
+		return decoded, nil
+	}
+	unreadable := archive.ExplainMetaError(&ledgers[min(max(element.Ledger, first), last)-first], element.Cause)
+	switch {
+	case unreadable == nil && archive.IsTruncation(err):
+		return decoded, err
+	case unreadable == nil:
+		return decoded, fmt.Errorf("%w; if it has a newer XDR version than its protocol needs, upgrade ledgersync", err)
+	case decoded.Ledgers.Contains(first):
+		return decoded, nil
+	}
+	return decoded, unreadable
+}
+
+// unreadableCopies holds the members of one fetch whose copy this build cannot read. Another may have a smaller or older one.
+type unreadableCopies struct {
+	mutex  sync.Mutex
+	names  map[string]bool
+	latest *archive.UnreadableLedgerError
+}
+
+// excuseError returns err, unless that reports an unreadable ledger, which counts as an absent one.
+func (u *unreadableCopies) excuseError(name string, err error) error {
+	unreadable := archive.FindUnreadableLedger(err)
+	if unreadable == nil {
+		return err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.names == nil {
+		u.names = map[string]bool{}
+	}
+	u.names[name] = true
+	u.latest = unreadable
+	return mirror.NewMissingError(unreadable.Error())
+}
+
+func (u *unreadableCopies) contains(name string) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.names[name]
+}
+
+// explainFailure returns err, the result of the fetch, unless every member has answered and one has an unreadable copy.
+func (u *unreadableCopies) explainFailure(err error) error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if _, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure && u.latest != nil && !mirror.IsTransientFailure(err) {
+		return u.latest
+	}
+	return err
+}

@@ -1,0 +1,53 @@
+package tip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+)
+
+var errReplyTooLarge = fmt.Errorf("the reply has more than %d bytes; if it is one ledger, %w", maxReplyBytes, archive.ErrLedgerTooLarge)
+
+// readReply reads body, and acquires slot before it reads more than largeReplyBytes.
+func readReply(ctx context.Context, body io.Reader, slot *archive.LargeInputSlot) ([]byte, error) {
+	content, err := io.ReadAll(io.LimitReader(body, largeReplyBytes))
+	if err != nil || len(content) < largeReplyBytes {
+		return content, err
+	}
+	if err := slot.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	content = append(make([]byte, 0, maxReplyBytes+1), content...)
+	for len(content) <= maxReplyBytes {
+		count, err := body.Read(content[len(content):cap(content)])
+		content = content[:len(content)+count]
+		if errors.Is(err, io.EOF) && len(content) <= maxReplyBytes {
+			return content, nil
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+	}
+	return nil, errReplyTooLarge
+}
+
+// compactor is a result that can free a part of its memory.
+type compactor interface{ compact() }
+
+// metaElement is an element of a page, with its meta.
+type metaElement struct {
+	Hash chain.Hash `json:"hash"`
+	Meta []byte     `json:"metadataXdr"`
+}
+
+func (p *page[Element]) compact() {
+	for index := range p.Ledgers {
+		if element, hasMeta := any(&p.Ledgers[index]).(*metaElement); hasMeta && len(element.Meta) <= archive.MaxLedgerBytes {
+			element.Meta = ledgermeta.Compact(element.Meta)
+		}
+	}
+}

@@ -1,0 +1,24 @@
+# One size limit, and ledgers that are too new
+
+**Problem.** Meta was an invalid copy above 64 MiB from a lake, a clone source or a store, and above about 190 MiB from an endpoint. Galexie and
+Stellar RPC accept over 256 MiB, most of which can be diagnostic events. A newer XDR version said "upgrade" only from mirrors and lakes, and
+discarded the readable ledgers of its checkpoint. A follower retried it forever.
+
+## Decisions
+
+| Choice | Alternative |
+|---|---|
+| A lake's batch is parsed as a stream, in a buffer that grows fourfold while an element exceeds it | With a higher limit alone, 64 large ledgers in one batch would need 32 GiB, and a bomb of zeros is inflated before its first byte is checked |
+| Meta above 8 MiB is verified and put in canonical form at once | For all meta, that parses each ledger twice. If it cannot be verified without the state, it stays whole |
+| One slot for each process, for input above the former limits | 256 fetches run at once |
+| A copy that is too large or too new counts as absent, and becomes the error only once every source has answered | To halt at once lets one source stop a node beside a good one |
+| `fetchInput` repeats its fetch for the ledgers before an unreadable one | Partial results from each kind of source need a contract in each |
+
+A record mark above the limit in an archive file is still a bad copy: nearly every damaged mark states such a size.
+
+## Tests
+
+`TestLargeMetaFromEverySource` syncs one ledger of 64 MiB and 4 bytes from a lake, a meta endpoint and the network. With `-large-meta-bytes` it ran at
+exactly 512 MiB, and at 4 bytes more, where it requires the refusal. No test has such a size of meta that the node keeps: the limits of blocks and messages
+were only raised to fit it. The former test of a bomb expected the size limit; zeros now fail at the batch's prefix, and
+`TestEndlessLedgerIsRefusedAfterTheLedgersBeforeIt` reaches the limit.
