@@ -373,6 +373,9 @@ func (h *Handler) writeStatementCSV(ctx context.Context, output resumableWriter,
 		}
 		for index := range group.rows {
 			text = formatter.AppendCSV(text, &group.rows[index])
+			if len(text) < pageBytes && index < len(group.rows)-1 {
+				continue
+			}
 			if _, err := output.Write(text); err != nil {
 				return err
 			}
