@@ -12,6 +12,7 @@ discarded the readable ledgers of its checkpoint. A follower retried it forever.
 | Meta above 8 MiB is verified and put in canonical form at once | For all meta, that parses each ledger twice. If it cannot be verified without the state, it stays whole |
 | One slot for each process, for input above the former limits | 256 fetches run at once |
 | A copy that is too large or too new counts as absent, and becomes the error only once every source has answered | To halt at once lets one source stop a node beside a good one |
+| The timeout of `getLedgers` doubles, up to 40 s, while a single ledger times out | With 5 s, an endpoint that first encodes 680 MB was retried forever |
 | `fetchInput` repeats its fetch for the ledgers before an unreadable one | Partial results from each kind of source need a contract in each |
 
 A record mark above the limit in an archive file is still a bad copy: nearly every damaged mark states such a size.

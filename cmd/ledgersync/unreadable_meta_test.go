@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -25,7 +27,11 @@ var largeMetaBytes = flag.Int("large-meta-bytes", archive.LargeLedgerBytes+4, "s
 
 // startMetaEndpoint serves records, the meta of the ledgers from 2, as Stellar RPC does.
 func (n *recordedNetwork) startMetaEndpoint(t *testing.T, records [][]byte) string {
-	latest := len(records) + 1
+	latest, elements := len(records)+1, make([]string, len(records))
+	for index, record := range records {
+		elements[index] = fmt.Sprintf(`{"hash":"%s","sequence":%d,"metadataXdr":"%s"}`,
+			n.Ledgers[index].Hash, index+2, base64.StdEncoding.EncodeToString(record))
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var call struct {
 			Method string
@@ -36,11 +42,17 @@ func (n *recordedNetwork) startMetaEndpoint(t *testing.T, records [][]byte) stri
 			"passphrase": n.Passphrase, "id": n.Ledgers[latest-2].Hash, "sequence": latest, "latestLedger": latest,
 		}}
 		if first := int(call.Params.StartLedger); call.Method == rpc.GetLedgersMethodName {
-			var ledgers []map[string]any
+			var ledgers []string
 			for ledger := first; ledger >= 2 && ledger <= latest && len(ledgers) < int(call.Params.Pagination.Limit); ledger++ {
-				ledgers = append(ledgers, map[string]any{"hash": n.Ledgers[ledger-2].Hash, "sequence": ledger, "metadataXdr": records[ledger-2]})
+				ledgers = append(ledgers, elements[ledger-2])
 			}
-			reply["result"] = map[string]any{"ledgers": ledgers, "oldestLedger": 2, "latestLedger": latest}
+			fmt.Fprintf(writer, `{"result":{"oldestLedger":2,"latestLedger":%d,"ledgers":[`, latest)
+			for index, element := range ledgers {
+				_, _ = io.WriteString(writer, strings.Repeat(",", min(index, 1)))
+				_, _ = io.WriteString(writer, element)
+			}
+			_, _ = io.WriteString(writer, "]}}")
+			return
 		}
 		_ = json.NewEncoder(writer).Encode(reply)
 	}))

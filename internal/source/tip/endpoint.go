@@ -58,6 +58,8 @@ type endpoint struct {
 	// largeReplyAnchor is the last result of getLatestLedger, if its meta was large.
 	largeReplyAnchor atomic.Pointer[chain.Anchor]
 	pageSizer        pageSizer
+	// ledgerStallCount counts the consecutive timeouts of a page of one ledger.
+	ledgerStallCount atomic.Int32
 	// mismatch is set if the last passphrase of the endpoint was that of another network.
 	mismatch atomic.Pointer[MixedNetworksError]
 	// hashCheck is nil unless the endpoint has failed to offer getNetwork.
@@ -197,7 +199,8 @@ func (c *endpoint) exchangeMessages(ctx context.Context, method string, paramete
 		return c.redactError(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := (&httpclient.Client{Sender: c.httpClient, Address: c.address, StallTimeout: c.stallTimeout}).Do(request)
+	client := &httpclient.Client{Sender: c.httpClient, Address: c.address, StallTimeout: c.getStallTimeout(method)}
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
+
+	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -33,6 +36,16 @@ func readReply(ctx context.Context, body io.Reader, slot *archive.LargeInputSlot
 		}
 	}
 	return nil, errReplyTooLarge
+}
+
+// getStallTimeout doubles the timeout of getLedgers with each timeout of a single ledger.
+// An endpoint encodes its whole reply before the first byte, which takes long for a large ledger.
+func (c *endpoint) getStallTimeout(method string) time.Duration {
+	const maxDoublingCount = 3
+	if method != rpc.GetLedgersMethodName {
+		return c.stallTimeout
+	}
+	return c.stallTimeout << min(c.ledgerStallCount.Load(), maxDoublingCount)
 }
 
 // compactor is a result that can free a part of its memory.

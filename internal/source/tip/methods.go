@@ -205,6 +205,7 @@ func getPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence
 		err := c.callMethod(ctx, rpc.GetLedgersMethodName, makePageRequest(first, attempt.limit), &reply)
 		if count := min(attempt.limit, len(reply.Ledgers)); err == nil && count > 0 {
 			c.pageSizer.recordSuccess(attempt, count)
+			c.ledgerStallCount.Store(0)
 			if err := c.acceptLatest(ctx, max(reply.Latest, first+chain.Sequence(count)-1)); err != nil {
 				return nil, err
 			}
@@ -227,6 +228,7 @@ func getPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence
 				c.pageSizer.recordFailure(attempt, 0)
 			}
 			if attempt.limit == 1 && errors.Is(err, httpclient.ErrStalled) {
+				c.ledgerStallCount.Add(1)
 				err = fmt.Errorf("%w (%w)", err, ErrOverloaded)
 			}
 			return nil, err
