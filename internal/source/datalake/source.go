@@ -2,6 +2,7 @@
 package datalake
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -186,7 +187,7 @@ func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 	return err
 }
 
-// fillLedgers fetches the first batch of ledgers, and then the others in parallel, from the same source unless that fails or is late.
+// fillLedgers fetches the first batch of ledgers, and then the others in parallel, from one source unless that fails or is late.
 // A repair finds the stitched meta of a checkpoint only if its source changed a few times. batchSize and only are as in request.
 func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchSize uint32, only string, preferred *member) error {
 	if len(ledgers) == 0 {
@@ -200,8 +201,13 @@ func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchS
 	if err != nil {
 		return err
 	}
-	if preferred = served; served.isNetwork {
+	switch {
+	case served.isNetwork:
 		preferred = nil
+	case preferred == nil && only == "":
+		preferred = s.findFasterMember(served)
+	default:
+		preferred = served
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for remaining, batchSize := ledgers[filledCount:], served.getBatchSize(); len(remaining) > 0; {
@@ -210,6 +216,17 @@ func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchS
 		group.Go(func() error { return s.fillLedgers(ctx, part, batchSize, only, preferred) })
 	}
 	return group.Wait()
+}
+
+// findFasterMember returns a much faster source with the batches of served, or else served. One request may go to a slow
+// source by chance or after a failure, but that must not send the rest of its checkpoint there.
+func (s *Source) findFasterMember(served *member) *member {
+	members := *s.members.Load()
+	name := s.pool.FindFasterObjectMirror(served.name, func(name string) bool {
+		other := members[name]
+		return other != nil && !other.isNetwork && other.getBatchSize() == served.getBatchSize()
+	})
+	return cmp.Or(members[name], served)
 }
 
 // getFirstBatch returns the leading ledgers that share a batch of batchSize, or all if that is 0.

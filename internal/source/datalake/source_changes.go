@@ -10,10 +10,15 @@ import (
 // maxSourceRuns is the number of runs of one source that a checkpoint may keep. A repair can try only a few changes in its search for the stitched meta.
 const maxSourceRuns = 2
 
+// maxRefetchRounds keeps a second transient failure of the main source from moving most of a checkpoint to a slower one.
+const maxRefetchRounds = 3
+
 // reduceSourceChanges follows fillLedgers. If failovers or hedges have changed the source of ledgers more than once, it fetches the
 // substituted ledgers again. If that does not help, it fetches them from the first change on, preferring each source that stood in.
 func (s *Source) reduceSourceChanges(ctx context.Context, ledgers []chain.Ledger, batchSize uint32) {
-	s.refetchSubstitutedRuns(ctx, ledgers, batchSize)
+	for range maxRefetchRounds {
+		s.refetchSubstitutedRuns(ctx, ledgers, batchSize)
+	}
 	names := listSourceRuns(s.listOrigins(ledgers))
 	for index, name := range names {
 		if index > 0 && !slices.Contains(names[:index], name) {

@@ -1,12 +1,21 @@
 package datalake_test
 
 import (
+	"errors"
 	"net/http"
+	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"ledgersync/internal/testutil/bubble"
 )
 
 func TestFailoverOfEverySecondBatchLeavesOneChangeOfSource(t *testing.T) {
@@ -79,4 +88,78 @@ func TestSingleFailoverIsRefetchedFromTheMainSource(t *testing.T) {
 		}
 	}
 	t.Error("expected a second request for ledger 70 to the source that failed it")
+}
+
+// writeUncompressedLake writes a lake that a bubble can read. The decoders of package sep54 are shared with the tests outside it.
+func writeUncompressedLake(t *testing.T) string {
+	directory := writeLake(t, 1, nil)
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.xdr.zst*"))
+	requireNoError(t, err)
+	decoder, err := zstd.NewReader(nil)
+	requireNoError(t, err)
+	defer decoder.Close()
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		content, err = decoder.DecodeAll(content, nil)
+		requireNoError(t, errors.Join(err, os.WriteFile(path, content, 0o600)))
+	}
+	return directory
+}
+
+func TestOneBatchFromASlowSourceDoesNotMoveItsCheckpointThere(t *testing.T) {
+	t.Parallel()
+	files := http.FileServer(http.Dir(writeUncompressedLake(t)))
+	bubble.Run(t, func(t *bubble.T) {
+		var slowCount atomic.Int32
+		source := openSource(t, nil, startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			time.Sleep(20 * time.Millisecond)
+			if strings.Contains(request.URL.Path, "--64.xdr.") {
+				http.NotFound(response, request)
+				return
+			}
+			files.ServeHTTP(response, request)
+		})), startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			slowCount.Add(1)
+			time.Sleep(500 * time.Millisecond)
+			files.ServeHTTP(response, request)
+		})))
+		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
+		slowCount.Store(0)
+		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
+		if actual := slowCount.Load(); actual > 16 { // It includes the search for the layout.
+			t.Errorf("requests to the slow source for a checkpoint of 64 objects: expected at most 16, actual %d", actual)
+		}
+	})
+}
+
+func TestFailedRefetchDoesNotMoveACheckpointToASlowSource(t *testing.T) {
+	t.Parallel()
+	files := http.FileServer(http.Dir(writeUncompressedLake(t)))
+	bubble.Run(t, func(t *bubble.T) {
+		var slowCount, failureCount atomic.Int32
+		source := openSource(t, nil, startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			time.Sleep(2 * time.Millisecond)
+			// The first fetch and the first refetch fail. Each has two requests: one for the path style, and one for the object.
+			if strings.Contains(request.URL.Path, "--70.xdr.") && failureCount.Add(1) <= 4 {
+				_, _ = response.Write([]byte("<html>"))
+				return
+			}
+			files.ServeHTTP(response, request)
+		})), startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			slowCount.Add(1)
+			time.Sleep(60 * time.Millisecond) // No hedge relieves it.
+			if strings.Contains(request.URL.Path, "--2.xdr.") { // The fast source must serve the first checkpoint, to be measured.
+				http.NotFound(response, request)
+				return
+			}
+			files.ServeHTTP(response, request)
+		})))
+		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
+		slowCount.Store(0)
+		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
+		if actual := slowCount.Load(); actual > 32 {
+			t.Errorf("requests to the slow source for a checkpoint of 64 objects: expected at most 32, actual %d", actual)
+		}
+	})
 }

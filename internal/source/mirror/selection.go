@@ -125,6 +125,26 @@ func (f *fetch) drawExploratoryMirror(now time.Time) *mirror {
 	return m
 }
 
+// FindFasterObjectMirror returns a mirror that includes accepts, and that is measured to serve an object much sooner than current.
+// Without one it returns current. Unlike the other functions of this file, it takes Pool.mutex.
+func (p *Pool) FindFasterObjectMirror(current string, includes func(mirrorURL string) bool) string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index, now := slices.IndexFunc(p.mirrors, func(m *mirror) bool { return m.name == current }), time.Now()
+	if index < 0 {
+		return current
+	}
+	sizeBytes := p.typicalBytes[categoryObject]
+	best, bestSeconds := current, p.mirrors[index].estimateSeconds(sizeBytes, now)/raceFactor-baseCostSeconds
+	for _, m := range p.mirrors {
+		isHealthy := m.stats.FilesVerified > 0 && !m.isDemoted(categoryObject) && !m.breaker.IsOpen(now)
+		if seconds := m.estimateSeconds(sizeBytes, now); isHealthy && seconds < bestSeconds && includes(m.name) {
+			best, bestSeconds = m.name, seconds
+		}
+	}
+	return best
+}
+
 // dispatchQueue grants free slots to waiting fetches, oldest first.
 func (p *Pool) dispatchQueue() {
 	if len(p.queue) == 0 {
