@@ -22,6 +22,26 @@ later end. A copy without a stated size is projected to last as long again, so a
 No hash covers a bucket's size, so the last case needs a limit. `max_bucket_mb` is an option of a mirror, since those reach every pool and `mirror add` changes them. Its default of 32 GiB is over twice the largest
 bucket in `docs/sizing.md`, which is a projection.
 
+## Measurements
+
+`sim run` with `--no-data-check --no-queries --clean-run=false`, three runs each, at a load average of 150 to 240, so the times are omitted. The figures are mirror bytes over those needed.
+`public-small` has no file above 1 MiB, so it cannot race. The last scenario has 81: 1,023 ledgers of 600 transactions and 900,000 accounts, on four mirrors, of which one has 10 Mbit/s and three have faults.
+
+| Scenario | ad0d03ff | A race must save 200 ms | It must save 2 s (chosen) |
+|---|---|---|---|
+| `public-small` | 1.29 to 1.35 | 1.29 to 1.40 | |
+| `faults/throttling-mirror` | 1.10 | 1.10 | |
+| `faults/lagging-mirror` | 1.11 | 1.11 | |
+| Large files | 1.14 to 1.17 | 1.27 to 1.32 | 1.08 to 1.21 |
+
+The 200 ms came from the failover, whose probe confirmed the estimate. Without a probe, most races began about a second before the primary's end, and lost.
+The last column was not alternated with the first. The commit before races had 1.05 to 1.16 in six runs.
+
+`BenchmarkBucketFromHealthyMirrors` fetches no extra byte. With one mirror it had 661 to 757 MB/s in ad0d03ff and 539 to 688 with races; with two, 594 to 718 and 544 to 902.
+That load leaves a difference of this size undecided: an earlier series had 27 to 419 and 94 to 307 with one mirror.
+
+At first a mirror that could supply pieces raced only if it was demoted. A test then failed in 3% of its runs: a mirror that had recovered waited 8 s for a piece. Now every mirror that has supplied none may race.
+
 ## What a race does not cover
 
 - A mirror that is not demoted, and whose bad copy has the right size, supplies pieces of the primary. The failed hash then restarts the bucket, whole, and that mirror serves no more pieces.

@@ -220,6 +220,7 @@ func (f *fetch) recordSuccess(winner *transfer) {
 		winner.mirror.stats.FilesVerified++
 	} else {
 		winner.mirror.stats.PiecesFetched++
+		f.piece.stripe.hasSupplied[winner.mirror] = true
 	}
 	winner.mirror.publication.recordServed(f.File.Checkpoint)
 	pool.highestVerified = max(pool.highestVerified, f.File.Checkpoint)

@@ -18,6 +18,8 @@ import (
 const (
 	// raceFactor is how many times sooner a rival must be expected to finish.
 	raceFactor = 4
+	// minRaceGain is the least time that a race must be expected to save, since a lost one costs up to the whole file.
+	minRaceGain = stallTimeout / 5
 	// Rates are measured over intervals that double from minRateInterval to maxRateInterval.
 	minRateInterval = 2 * minHedgeDelay
 	maxRateInterval = stallTimeout / 2
@@ -247,7 +249,7 @@ func (r *race) selectRival(now time.Time) (best *mirror, maxBytes int64) {
 // computeAllowedBytes returns how much m may send in a race, which is 0 unless it is much faster or its file is much smaller.
 func (r *race) computeAllowedBytes(m *mirror, now time.Time) int64 {
 	beats := func(sizeBytes int64, seconds float64) bool {
-		return raceFactor*m.estimateSeconds(float64(sizeBytes), now)+minHedgeDelay.Seconds() < seconds
+		return raceFactor*m.estimateSeconds(float64(sizeBytes), now)+minRaceGain.Seconds() < seconds
 	}
 	rivalSeconds := math.Inf(1)
 	if r.rival != nil {
@@ -273,7 +275,8 @@ func (r *race) isUnused(m *mirror) bool {
 		return false
 	}
 	if s := r.primary.stripe; s != nil && m.servesPieces() && s.excluded[m] != protocol.AnswerInvalid {
-		return s.excluded[m] == "" && m.isDemoted(r.fetch.File.Category) // Otherwise it competes for each piece.
+		// One that takes part competes for each piece, but it may be seconds until a slow mirror ends its present one.
+		return s.excluded[m] == "" && (!s.hasSupplied[m] || m.isDemoted(r.fetch.File.Category))
 	}
 	return m != r.primary.mirror
 }

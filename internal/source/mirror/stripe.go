@@ -71,7 +71,8 @@ type stripe struct {
 	err          error
 
 	// Guarded by Pool.mutex.
-	excluded map[*mirror]protocol.AnswerKind
+	excluded    map[*mirror]protocol.AnswerKind
+	hasSupplied map[*mirror]bool
 }
 
 // canStripe reports whether a request of f to m should ask for the first piece only. It requires Pool.mutex.
@@ -90,6 +91,7 @@ func (f *fetch) verifyStripe(head *transfer) error {
 	s := &stripe{
 		parent: f, fileBytes: head.progress.response.fileBytes, nextOffset: pieceBytes, head: head,
 		sources: []pieceSource{{head.mirror, crc32.ChecksumIEEE(head.prefix)}}, excluded: map[*mirror]protocol.AnswerKind{},
+		hasSupplied: map[*mirror]bool{head.mirror: true},
 	}
 	s.ctx, s.cancel = context.WithCancel(head.ctx)
 	f.pool.mutex.Lock()
