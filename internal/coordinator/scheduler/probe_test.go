@@ -67,6 +67,12 @@ func TestWorkerThatFailsEveryLeaseIsNamedUntilItIsRepaired(t *testing.T) {
 			if h.runUntil(maxFaultBackoff+time.Second, func() bool { return !h.hasProblem() }) < 0 {
 				t.Fatalf("expected no problem after the repair, actual %+v", h.ListProblems())
 			}
+			repairTime := h.now
+			setFault(h.workers["faulty"])
+			h.loseSegments(8, 200)
+			if h.runUntil(10*time.Minute, h.hasProblem) < 0 || h.ListProblems()[0].Time.Before(repairTime) {
+				t.Fatalf("expected a new problem after %v, actual %+v", repairTime, h.ListProblems())
+			}
 		})
 	}
 }

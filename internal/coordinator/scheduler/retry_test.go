@@ -99,25 +99,36 @@ func TestRetryThatResumesIsNotCancelledByACopyThatHasFetchedAFile(t *testing.T) 
 }
 
 func requireRetryResumesBesideCopy(t *testing.T, hasFetchedFile bool) {
-	h := newHarness(4095, 1)
-	requireSynced(t, h, time.Minute)
-	h.workers["worker-00"].hasOutage = true
-	h.loseSegments(8, 8)
-	requireBlock(t, h, testTransientTimeout+4*stallTimeout)
-	h.killWorker("worker-00")
-	h.addWorker("worker-01")
-	h.workers["worker-01"].isHung = true
-	h.runFor(time.Second, 0)
-	h.addWorker("worker-02")
-	h.workers["worker-02"].hasOutage, h.workers["worker-02"].probeDelay = true, time.Minute
-	if h.runUntil(time.Minute, func() bool { return len(h.workers["worker-02"].probes) > 0 && len(h.workers["worker-01"].leases) > 0 }) < 0 {
-		t.Fatalf("expected a retry and a probe, actual %+v", h.ListWorkers())
+	for _, isProbe := range []bool{false, true} { // Only a failure that no probe repeats has copies of its retry.
+		t.Run(fmt.Sprint("isProbe=", isProbe), func(t *testing.T) {
+			h := newHarness(4095, 1)
+			requireSynced(t, h, time.Minute)
+			h.workers["worker-00"].hasOutage, h.workers["worker-00"].badInput = isProbe, listAllFiles(h.target)
+			h.rejectsContent = !isProbe
+			h.loseSegments(8, 8)
+			requireBlock(t, h, testTransientTimeout+4*stallTimeout)
+			h.killWorker("worker-00")
+			h.addWorker("worker-01")
+			resumed := h.workers["worker-01"]
+			resumed.isHung = true
+			h.runFor(time.Second, 0)
+			h.addWorker("worker-02")
+			other := h.workers["worker-02"]
+			other.hasOutage, other.probeDelay = true, time.Minute
+			copies := &other.leases
+			if isProbe {
+				copies = &other.probes
+			}
+			if h.runUntil(time.Minute, func() bool { return len(*copies) > 0 && len(resumed.leases) > 0 }) < 0 {
+				t.Fatalf("expected a retry and a copy, actual %+v", h.ListWorkers())
+			}
+			if hasFetchedFile {
+				(*copies)[0].Activity++
+			}
+			resumed.isHung, resumed.leases[0].readyTime = false, h.now.Add(time.Second)
+			requireSynced(t, h, 2*time.Second)
+		})
 	}
-	if hasFetchedFile {
-		h.workers["worker-02"].probes[0].Activity++
-	}
-	h.workers["worker-01"].isHung, h.workers["worker-01"].leases[0].readyTime = false, h.now.Add(time.Second)
-	requireSynced(t, h, 2*time.Second)
 }
 
 func TestRepairEndsABlockWhileEveryWorkerIsBusy(t *testing.T) {
