@@ -58,6 +58,16 @@ type sourceAnswer[T any] struct {
 	err   error
 }
 
+// hasOutrun reports whether a is a good copy from a source after the mirrors, which have not answered.
+func (a *sourceAnswer[T]) hasOutrun(mirrorIndex int, failures []error) bool {
+	return a.err == nil && a.index > mirrorIndex && failures[mirrorIndex] == nil
+}
+
+// isFinal reports whether a is a good copy, or an error of the mirrors' read that no other source can avoid.
+func (a *sourceAnswer[T]) isFinal(mirrorIndex int) bool {
+	return a.err == nil || a.index == mirrorIndex && getFileFailure(a.err) == nil && !errors.Is(a.err, archive.ErrLedgerTooLarge)
+}
+
 // readSources returns the first good copy. It asks the sources in order, the next one when the last has failed or the lease
 // of ctx makes no progress. The error is a *mirror.NoGoodCopyError if no source has a good copy.
 func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T, _ error) {
@@ -65,11 +75,7 @@ func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T,
 		return sources[0].read(ctx)
 	}
 	l := getLease(ctx)
-	deadline := time.Now()
-	if !mirror.IsProbe(ctx) {
-		deadline = deadline.Add(l.node.source.pool.GetTransientTimeout())
-	}
-	mirrorIndex := findMirrors(sources)
+	deadline, mirrorIndex := getTransientDeadline(ctx), findMirrors(sources)
 	skipsDelay := time.Since(time.Unix(0, l.node.outrunTime.Load())) < outrunDuration
 	var mirrorRead sync.WaitGroup
 	defer mirrorRead.Wait()
@@ -94,10 +100,10 @@ func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T,
 		last := len(failures) - 1
 		select {
 		case answer := <-answers:
-			if answer.err == nil && answer.index > mirrorIndex && failures[mirrorIndex] == nil && !skipsDelay {
+			if answer.hasOutrun(mirrorIndex, failures) && !skipsDelay {
 				l.node.outrunTime.Store(time.Now().UnixNano())
 			}
-			if answer.err == nil || answer.index == mirrorIndex && !isSourceFailure(answer.err) {
+			if answer.isFinal(mirrorIndex) {
 				return answer.value, answer.err
 			}
 			failures[answer.index] = answer.err
@@ -119,9 +125,12 @@ func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T,
 	}
 }
 
-// isSourceFailure reports whether another source may succeed after the mirrors have failed with err.
-func isSourceFailure(err error) bool {
-	return getFileFailure(err) != nil || errors.Is(err, archive.ErrLedgerTooLarge)
+// getTransientDeadline returns until when a read that starts now repeats a transient failure.
+func getTransientDeadline(ctx context.Context) time.Time {
+	if mirror.IsProbe(ctx) {
+		return time.Now()
+	}
+	return time.Now().Add(getLease(ctx).node.source.pool.GetTransientTimeout())
 }
 
 func findMirrors[T any](sources []partSource[T]) int {
