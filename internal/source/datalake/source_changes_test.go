@@ -148,7 +148,7 @@ func TestFailedRefetchDoesNotMoveACheckpointToASlowSource(t *testing.T) {
 			files.ServeHTTP(response, request)
 		})), startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			slowCount.Add(1)
-			time.Sleep(60 * time.Millisecond) // No hedge relieves it.
+			time.Sleep(60 * time.Millisecond)                   // No hedge relieves it.
 			if strings.Contains(request.URL.Path, "--2.xdr.") { // The fast source must serve the first checkpoint, to be measured.
 				http.NotFound(response, request)
 				return
