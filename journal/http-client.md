@@ -30,6 +30,8 @@ Package `httpclient` has each rule once.
 
 The node client, backups and object stores had delays of 20 ms to 1 s, 500 ms, and 50 ms to 3 s. All now have 25 ms to 2 s, with jitter. An S3 attempt fails after 60 s without progress, not after 120 s or 5 minutes.
 
+Of 44 duration constants with a value of their own in these packages, 5 remain; most of the others keep their names and values, as multiples of `StallTimeout`. The code grew by 74 lines, against the goal.
+
 ## Tests
 
 | Earlier test | Now |

@@ -22,6 +22,8 @@ later end. A copy without a stated size is projected to last as long again, so a
 No hash covers a bucket's size, so the last case needs a limit. `max_bucket_mb` is an option of a mirror, since those reach every pool and `mirror add` changes them. Its default of 32 GiB is over twice the largest
 bucket in `docs/sizing.md`, which is a projection.
 
+The races took 220 more lines than the two rules that they replace, with the limit and its option.
+
 ## Measurements
 
 `sim run` with `--no-data-check --no-queries --clean-run=false`, three runs each, at a load average of 150 to 240, so the times are omitted. The figures are mirror bytes over those needed.
@@ -37,8 +39,8 @@ bucket in `docs/sizing.md`, which is a projection.
 The 200 ms came from the failover, whose probe confirmed the estimate. Without a probe, most races began about a second before the primary's end, and lost.
 The last column was not alternated with the first. The commit before races had 1.05 to 1.16 in six runs.
 
-`BenchmarkBucketFromHealthyMirrors` fetches no extra byte. With one mirror it had 661 to 757 MB/s in ad0d03ff and 539 to 688 with races; with two, 594 to 718 and 544 to 902.
-That load leaves a difference of this size undecided: an earlier series had 27 to 419 and 94 to 307 with one mirror.
+`BenchmarkBucketFromHealthyMirrors` fetches no extra byte. In 11 alternated runs, one mirror gave 676 to 813 MB/s in ad0d03ff (median 716) and 667 to 822 with races (721).
+Two mirrors gave 786 to 967 (882) and 738 to 1,004 (846). Two earlier, shorter series were too noisy to compare, with runs as low as 27 MB/s.
 
 At first a mirror that could supply pieces raced only if it was demoted. A test then failed in 3% of its runs: a mirror that had recovered waited 8 s for a piece. Now every mirror that has supplied none may race.
 
