@@ -23,3 +23,20 @@ A record mark above the limit in an archive file is still a bad copy: nearly eve
 exactly 512 MiB, and at 4 bytes more, where it requires the refusal. No test has such a size of meta that the node keeps: the limits of blocks and messages
 were only raised to fit it. The former test of a bomb expected the size limit; zeros now fail at the batch's prefix, and
 `TestEndlessLedgerIsRefusedAfterTheLedgersBeforeIt` reaches the limit.
+
+## The worker's budget
+
+At 600 transactions a ledger of the public mix, a checkpoint has 186 MiB of meta, and a worker held up to three. To fetch parts of a checkpoint
+would download a batch of 64 ledgers several times, and change sources within a checkpoint, which a repair cannot follow. So the meta of a
+checkpoint that would exceed an eighth of the chunk's heap is compressed with S2 as it is parsed, and expanded for one call of the engine.
+
+Peak anonymous memory, measured on 191 such ledgers with `--engine meta`, one run each on a loaded machine:
+
+| `worker_memory_mb` | Before | After |
+|---|---|---|
+| 128 | 562 MiB | 194 MiB |
+| 256 | 468 MiB, 25 s | 240 MiB, 21 s; 246 MiB with one ledger in each object |
+
+A budget of 128 is not kept at that load, also without any meta: `replay` has 157 MiB, in parsed envelopes, the input, the results and the
+segment writer, none above 30 MiB. It is not refused either. The load is unknown at the start, 128 is kept at 1,000 payments a ledger, and a
+refusal in the middle of a sync would halt a node that has the memory. Meta from a clone source or from the stores is not packed.

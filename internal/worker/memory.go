@@ -12,6 +12,7 @@ import (
 
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 )
 
@@ -48,6 +49,8 @@ type memoryPlan struct {
 	answerCacheBytes, overlayBytes int
 	// skipsIndex leaves the index of a segment to the stores. Building it takes about 1 kB for each transaction.
 	skipsIndex bool
+	// plainMetaBytes is the size above which the fetched meta of a ledger is compressed until the engine needs it.
+	plainMetaBytes int
 	// retainedMetaBytes bounds the meta that a segment writer keeps.
 	retainedMetaBytes int
 	// arenaBytes holds the larger merge outputs, outside the Go heap.
@@ -86,6 +89,7 @@ func newMemoryPlan(budgetBytes int64, chunkSlots int) *memoryPlan {
 		keyCacheBytes:      min(budgetBytes/32, 16<<20),
 		memoryBucketBytes:  int(min(chunkBytes/128, 4<<20)),
 		retainedMetaBytes:  int(chunkBytes / 16),
+		plainMetaBytes:     int(chunkBytes / 8 / chain.CheckpointLedgers),
 		filterBytes:        int(budgetBytes / 64),
 		fetchedBucketBytes: budgetBytes / 8,
 		advanceBytes:       min(chunkBytes/256, 4<<20),

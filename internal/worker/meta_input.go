@@ -2,15 +2,19 @@ package worker
 
 import (
 	"context"
+	"slices"
 
+	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/wire/protocol"
 )
 
-// fetchMeta sets Meta in ledgers, which are anchored and within one checkpoint. A lease that extends a short segment
-// starts below the watermark, where no source may have the ledgers any more. A follower usually does, so it asks the stores first.
+// fetchMeta sets Meta, which may be packed, in ledgers, which are anchored and within one checkpoint.
+// A lease that extends a short segment starts below the watermark, where no source may have the ledgers any more.
+// A follower usually does, so it asks the stores first.
 func (l *lease) fetchMeta(ctx context.Context, ledgers []chain.Ledger) (err error) {
+	ctx = datalake.WithPacking(ctx, l.worker.memory.plainMetaBytes)
 	if l.Kind != protocol.LeaseFollow {
 		if err = l.node.meta.GetMeta(ctx, ledgers); err == nil || ctx.Err() != nil {
 			return err
@@ -37,4 +41,27 @@ func (l *lease) fillStitchedMeta(ctx context.Context, ledgers []chain.Ledger) in
 		ledgers[index].Meta = record
 	}
 	return len(records)
+}
+
+// unpackInput returns input in the form that the engine takes. It keeps input packed, since the rest of its checkpoint keeps that alive.
+func unpackInput(input []chain.Ledger) (_ []chain.Ledger, err error) {
+	if !slices.ContainsFunc(input, func(ledger chain.Ledger) bool { return ledgermeta.IsPacked(ledger.Meta) }) {
+		return input, nil
+	}
+	unpacked := slices.Clone(input)
+	for index := range unpacked {
+		if unpacked[index].Meta, err = ledgermeta.Unpack(input[index].Meta); err != nil {
+			return nil, err
+		}
+	}
+	return unpacked, nil
+}
+
+// countUnpackedBytes is countBytes for the result of unpackInput.
+func countUnpackedBytes(input []chain.Ledger) int64 {
+	sizeBytes := countBytes(input)
+	for index := range input {
+		sizeBytes += int64(ledgermeta.GetUnpackedBytes(input[index].Meta) - len(input[index].Meta))
+	}
+	return sizeBytes
 }

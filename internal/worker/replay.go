@@ -87,7 +87,7 @@ func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequenc
 	for len(input) > 0 {
 		count := 0
 		for sizeBytes := int64(0); count < len(input) && sizeBytes < limitBytes; count++ {
-			sizeBytes += countBytes(input[count : count+1])
+			sizeBytes += countUnpackedBytes(input[count : count+1])
 		}
 		if err := r.advanceSession([][]chain.Ledger{input[:count]}, horizon, tip, sink); err != nil {
 			return err
@@ -104,8 +104,12 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 		return fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",
 			first.Sequence, first.PreviousHash, r.ledger, r.boundary.HeaderHash)
 	}
-	for _, input := range inputs {
-		r.preferStitchedMeta(input)
+	for index := range inputs {
+		var err error
+		if inputs[index], err = unpackInput(inputs[index]); err != nil {
+			return err
+		}
+		r.preferStitchedMeta(inputs[index])
 	}
 	l.setStage(stageEngine)
 	batches, err := r.advanceProvisionally(func() ([]chain.Batch, error) {
@@ -150,10 +154,11 @@ func (r *replayer) takeGroup(next []chain.Ledger, input *prefetcher, last, end c
 	if _, ok := r.session.(engine.GroupAdvancer); !ok {
 		return group
 	}
-	sizeBytes, previousHash := countBytes(next), next[len(next)-1].Hash
+	sizeBytes, previousHash := countUnpackedBytes(next), next[len(next)-1].Hash
 	for ledgers := range input.iterateReady {
 		newest := &ledgers[len(ledgers)-1]
-		if sizeBytes += countBytes(ledgers); sizeBytes > input.lease.worker.memory.advanceBytes || newest.Sequence > last || ledgers[0].PreviousHash != previousHash {
+		sizeBytes += countUnpackedBytes(ledgers)
+		if sizeBytes > input.lease.worker.memory.advanceBytes || newest.Sequence > last || ledgers[0].PreviousHash != previousHash {
 			break
 		}
 		group, previousHash = append(group, ledgers), newest.Hash

@@ -1,6 +1,7 @@
 package datalake
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -27,7 +28,7 @@ type batch struct {
 }
 
 // extractLedgers returns as many of the leading ledgers, which are anchored, as b holds, each with its record as Meta. That is at least one.
-func (b *batch) extractLedgers(ledgers []chain.Ledger) ([]chain.Ledger, error) {
+func (b *batch) extractLedgers(ctx context.Context, ledgers []chain.Ledger) (_ []chain.Ledger, err error) {
 	if !b.Ledgers.Contains(ledgers[0].Sequence) {
 		return nil, fmt.Errorf("the batch has ledgers %s, expected ledger %d", b.Ledgers, ledgers[0].Sequence)
 	}
@@ -38,7 +39,9 @@ func (b *batch) extractLedgers(ledgers []chain.Ledger) ([]chain.Ledger, error) {
 		if actual, _ := ledgermeta.GetLedgerHash(records[index]); actual != ledger.Hash { // The record is well-formed.
 			return nil, fmt.Errorf("header in the meta of ledger %d: %w: expected %s, actual %s", ledger.Sequence, archive.ErrHashMismatch, ledger.Hash, actual)
 		}
-		ledger.Meta = records[index]
+		if ledger.Meta, err = exportRecord(ctx, records[index]); err != nil {
+			return nil, err
+		}
 	}
 	return extracted, nil
 }

@@ -349,7 +349,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 
 // offerBatch passes the ledgers of offered to r.accept. It tells an error of the content from any other.
 func (s *Source) offerBatch(ctx context.Context, offered *batch, r request) (contentErr, localErr error) {
-	extracted, err := offered.extractLedgers(r.ledgers)
+	extracted, err := offered.extractLedgers(ctx, r.ledgers)
 	if err != nil {
 		return err, nil
 	}

@@ -10,14 +10,15 @@ import (
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/sep54"
 )
 
 // readBatch reads the batch with the first of ledgers, which are anchored. It ends before a later ledger that this build cannot read.
 func readBatch(ctx context.Context, content io.Reader, batchSize uint32, ledgers []chain.Ledger) (sep54.Batch, error) {
 	first, last := ledgers[0].Sequence, ledgers[len(ledgers)-1].Sequence
-	decoded, err := sep54.ReadBatch(ctx, content, sep54.ReadOptions{LedgerCount: int(batchSize), First: first, Compact: ledgermeta.Compact})
+	decoded, err := sep54.ReadBatch(ctx, content, sep54.ReadOptions{
+		LedgerCount: int(batchSize), First: first, Compact: func(record []byte) []byte { return compactRecord(ctx, record) },
+	})
 	if ctx.Err() != nil && err != nil {
 		return decoded, mirror.NewLocalError(context.Cause(ctx))
 	}

@@ -47,6 +47,9 @@ func Compact(meta []byte) []byte {
 
 // GetLedgerHash returns the ledger hash that a LedgerCloseMeta states.
 func GetLedgerHash(meta []byte) (chain.Hash, error) {
+	if IsPacked(meta) {
+		return chain.Hash(meta[len(packedMarker):]), nil
+	}
 	hash, err := xdr.LedgerCloseMetaView(meta).LedgerHash()
 	if err != nil {
 		return chain.Hash{}, err

@@ -39,7 +39,7 @@ type ReadOptions struct {
 	LedgerCount int
 	// First is the first ledger that the caller needs. Of a batch above MaxBatchBytes, ReadBatch returns a part that has it.
 	First chain.Sequence
-	// Compact, unless it is nil, may replace each record of at least archive.MinCompactedBytes by a smaller one.
+	// Compact, unless it is nil, may replace each record by a smaller one.
 	Compact func(record []byte) []byte
 }
 
