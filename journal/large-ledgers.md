@@ -36,6 +36,7 @@ Peak anonymous memory, measured on 191 such ledgers with `--engine meta`, one ru
 |---|---|---|
 | 128 | 562 MiB | 194 MiB |
 | 256 | 468 MiB, 25 s | 240 MiB, 21 s; 246 MiB with one ledger in each object |
+| 1,024, three runs | 533 to 635 MiB, 9.1 to 12.9 s of CPU | 554 to 561 MiB, 8.6 to 9.8 s |
 
 A budget of 128 is not kept at that load, also without any meta: `replay` has 157 MiB, in parsed envelopes, the input, the results and the
 segment writer, none above 30 MiB. It is not refused either. The load is unknown at the start, 128 is kept at 1,000 payments a ledger, and a

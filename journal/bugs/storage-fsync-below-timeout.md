@@ -1,4 +1,4 @@
-# Open: a store whose `fsync` takes 2 s delays the watermark, and is not named
+# A store whose `fsync` took 2 s delayed the watermark, and was not named
 
 ## Found by
 
@@ -14,13 +14,13 @@ A disk counts as slow only after a call has exceeded the timeout of 2.5 s. Until
 
 ## Fix
 
-None was tried. A lower threshold only moves the limit, and a healthy disk can exceed it during a bulk sync, which would put false errors in status and change the placement.
-A fix needs to compare a store's latency at the tip with that of the others and with the close interval.
+A disk is also slow once three successive syncs have each taken over half of the timeout, with no faster one between them.
+A lower timeout alone would name a healthy disk in a bulk sync, whose large syncs are slow and whose small ones are not. Concurrent syncs count once, since they share one stall.
 
 ## Test
 
-`storage/fsync_below_timeout_delays_watermark.py`, as an expected failure. It showed the bug in 10 of 10 runs, each within 28 s.
+`TestWatchdogReportsADiskWhoseEverySyncNearsTheTimeout`, and `storage/fsync_below_timeout_delays_watermark.py`, unchanged.
 
 ## Cost
 
-None.
+A limit remains. A disk whose syncs take 1.2 s is not named, and delays a network that closes a ledger each second, but not one that takes five.

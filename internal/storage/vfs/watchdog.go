@@ -16,6 +16,8 @@ const (
 	maxDoublingCount = 10
 	// slowReportDuration is how long GetSlowCallTime reports a slow operation. It exceeds the interval between two ledgers.
 	slowReportDuration = 10 * time.Second
+	// slowSyncLimit is the number of successive syncs, each above half of the timeout, that shows a slow disk and not one stall.
+	slowSyncLimit = 3
 	// checksPerTimeout is the number of timer intervals in a timeout. A pause of the process counts as at most one.
 	checksPerTimeout = 10
 	// cleanupTimeout bounds a removal on a disk that is known to be blocked.
@@ -40,6 +42,9 @@ type Watchdog struct {
 	slowTime      time.Time // when an operation last exceeded timeout
 	slowCallTime  time.Time // see GetSlowCallTime
 	syncTime      time.Time // when the last sync completed
+	// slowSyncCount counts the successive slow syncs since the last fast one. The last of them ended at slowSyncTime.
+	slowSyncCount int
+	slowSyncTime  time.Time
 	blockedCount  int
 	blockedError  error
 	blockedSince  time.Time
@@ -63,8 +68,8 @@ func (w *Watchdog) GetBlockage() (since time.Time, err error) {
 	return w.blockedSince, w.blockedError
 }
 
-// GetSlowCallTime returns when a modification last ended a blockage, or exceeded the argument
-// of SetTimeout while the timeout was doubled, and whether that was within slowReportDuration.
+// GetSlowCallTime returns when a modification last ended a blockage, exceeded the argument of SetTimeout
+// while the timeout was doubled, or reached slowSyncLimit, and whether that was within slowReportDuration.
 func (w *Watchdog) GetSlowCallTime() (lastTime time.Time, isSlow bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -149,6 +154,7 @@ func (w *Watchdog) finishCall(call *watchedCall) {
 	now := time.Now()
 	if call.isDone = true; call.operation == "sync" {
 		w.syncTime = now
+		w.countSlowSync(call, now)
 	}
 	if now.Sub(call.start) > w.timeout {
 		if call.start.Sub(w.slowTime) >= slowDiskDuration {
@@ -161,6 +167,20 @@ func (w *Watchdog) finishCall(call *watchedCall) {
 		if w.blockedCount--; w.blockedCount == 0 {
 			w.blockedError, w.doublingCount = nil, min(w.doublingCount+1, maxDoublingCount)
 		}
+	}
+}
+
+// countSlowSync detects a disk that stays just below the timeout. A busy one completes its small syncs sooner.
+func (w *Watchdog) countSlowSync(call *watchedCall, now time.Time) {
+	switch {
+	case call.waitedTime <= w.timeout/2:
+		w.slowSyncCount = 0
+	case !call.start.Before(w.slowSyncTime): // Concurrent syncs share one stall.
+		w.slowSyncCount++
+		w.slowSyncTime = now
+	}
+	if w.slowSyncCount >= slowSyncLimit {
+		w.slowCallTime = now
 	}
 }
 

@@ -2,7 +2,9 @@ package vfs_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,6 +103,40 @@ func TestWatchdogReportsASlowDiskWhileItsCallsExceedTheTimeout(t *testing.T) {
 			if _, actual := watchdog.GetSlowCallTime(); actual != (delay > timeout) {
 				t.Errorf("delay of %v: expected isSlow=%t, actual %t", delay, delay > timeout, actual)
 			}
+		}
+	})
+}
+
+func TestWatchdogReportsADiskWhoseEverySyncNearsTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, slowDelay = 2500 * time.Millisecond, 2 * time.Second
+		fileSystem := memfs.New()
+		watchdog := vfs.NewWatchdog(fileSystem)
+		watchdog.SetTimeout(timeout, func() bool { return true })
+		// isSlowAfter runs eight concurrent syncs for each of delays.
+		isSlowAfter := func(delays ...time.Duration) bool {
+			for _, delay := range delays {
+				fileSystem.SetFault(func(string, string) error {
+					time.Sleep(delay)
+					return nil
+				})
+				var syncs sync.WaitGroup
+				for range 8 {
+					syncs.Go(func() { _ = watchdog.SyncDirectory("/") })
+				}
+				syncs.Wait()
+			}
+			_, isSlow := watchdog.GetSlowCallTime()
+			return isSlow
+		}
+		if isSlowAfter(slowDelay, slowDelay, 0, slowDelay, slowDelay) {
+			t.Error("expected a busy disk, which also has fast syncs, not to be slow")
+		}
+		if !isSlowAfter(slowDelay) {
+			t.Error("expected a slow disk after three successive slow syncs")
+		}
+		if isSlowAfter(slices.Repeat([]time.Duration{time.Second}, 11)...) {
+			t.Error("expected the report to end after the recovery")
 		}
 	})
 }

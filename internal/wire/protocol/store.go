@@ -39,7 +39,7 @@ type StoreReport struct {
 	StoredBytes uint64
 	DiskFull    bool // the store refuses uploads
 	DiskBlocked bool // it does so because the disk does not respond
-	// HasSlowDisk is true while writes complete, but only after the disk timeout.
+	// HasSlowDisk is true while writes complete, but only after the disk timeout, or each sync after half of it.
 	HasSlowDisk bool
 	// HasBlockedRead is true while a read of the disk does not return.
 	HasBlockedRead bool
