@@ -156,7 +156,7 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 	case result.Kind == protocol.LeaseWalk:
 		defer s.updateWalkBlock(&failure{*result, l})
 		return s.walker.ApplyResult(now, result)
-	case l.Kind == protocol.LeaseFollow && s.hasOtherFollower(now, l): // which reports any failure that concerns the chain
+	case l.Kind == protocol.LeaseFollow && s.hasOtherFollower(now, &failure{*result, l}): // which reports any failure that concerns the chain
 		s.followRetryTime = now.Add(trust.RetryInterval)
 	case result.Outcome == protocol.OutcomeBadSnapshot:
 		s.applySnapshotFailure(now, &failure{*result, l})

@@ -147,10 +147,12 @@ func (s *Scheduler) isOvertaken(now time.Time, l *lease) bool {
 	return isOvertaken && s.size.Index(l.Uploaded+1) == index
 }
 
-// hasOtherFollower reports whether a follower other than l is loaded and not stalled.
-func (s *Scheduler) hasOtherFollower(now time.Time, l *lease) bool {
+// hasOtherFollower reports whether another follower than the failed one is loaded and not stalled. After a file without a
+// good copy it must also be ahead, since two that wait for the same file would each hide the failure of the other.
+func (s *Scheduler) hasOtherFollower(now time.Time, failed *failure) bool {
 	for other := range s.iterateLeases(protocol.LeaseFollow) {
-		if other != l && !other.Loading && !other.isStalled(now) {
+		isAhead := failed.Outcome != protocol.OutcomeNoGoodCopy || other.Replayed > failed.Replayed
+		if isAhead && other != failed.lease && !other.Loading && !other.isStalled(now) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func (h *harness) hasRound() bool { return len(h.rounds) > 0 }
@@ -165,5 +167,25 @@ func TestManyFaultyWorkersCauseNoHalt(t *testing.T) {
 			}
 			requireSyncedWithoutBlock(t, h)
 		})
+	}
+}
+
+// Two followers that wait for one file fail in turn, each while the other has just started.
+func TestFailureOfAFollowerCountsUnlessAnotherHasPassedIt(t *testing.T) {
+	for otherReplayed, expected := range map[chain.Sequence]int{767: 1, 768: 0} {
+		h, result := newHarness(1000, 0), newFileFailure(831)
+		h.SetTip(h.target)
+		progress := protocol.LeaseProgress{ID: 1, Kind: protocol.LeaseFollow, Range: chain.Range{First: 768}, Replayed: 767, Uploaded: 767}
+		result.LeaseProgress = progress
+		progress.ID, progress.Replayed = 2, otherReplayed
+		if err := errors.Join(
+			h.ApplyReport(h.now, "other", &protocol.WorkerReport{Hello: &protocol.Hello{}, Leases: []protocol.LeaseProgress{progress}}),
+			h.ApplyReport(h.now, "failed", &protocol.WorkerReport{Results: []protocol.LeaseResult{*result}}),
+		); err != nil {
+			t.Fatal(err)
+		}
+		if len(h.blocks) != expected {
+			t.Errorf("blocks with the other follower at ledger %d: expected %d, actual %d", otherReplayed, expected, len(h.blocks))
+		}
 	}
 }
