@@ -58,3 +58,19 @@ Three scripts in `reports/` accept the refusals of the strict account files and 
 | `predecessor_directory_without_external_admission.py` | The same | It had become equal to `identity/predecessor_directory_served_without_leader.py` |
 | `undetected_shift_of_column.py` | Guessing shifted columns | It was an expected failure whose input is valid CSV, so no program can tell it from a correct file. Shifts that change the number of fields: `reports/extra_field_shifts_column.py` |
 | The variant `--undercount` of `consensus/new_store_first.py` | Membership by count | The script without it |
+
+## What the scripts found in the new consensus
+
+| Script | Regression | Outcome |
+|---|---|---|
+| `clones/inherited_segment_size.py` | A coordinator without its disk panicked while it restored its receipts | Fixed |
+| `drains/upload_during_store_removal.py` | Two stitched segments left the node with a drained store | Fixed |
+| `storage/unstitched_segment_on_dead_store.py`, in 2 of 7 runs | No leader, for good, beside one dead store, after a vote had begun to move | Fixed |
+| The two `identity/only_store_*_is_foreign_at_upgrade.py` | An upgrade adopted the store of a fork, and served it | Fixed |
+| `identity/upgrade_on_full_disk.py`, `identity/admission_is_not_retried.py` | A store with a full disk did not start after an upgrade | Fixed |
+| `consensus/acknowledged_drain_is_lost.py` | `member remove` exited 0 for a removal that a restart undid | It exits 4 while the removal is pending. The script accepts that, if the node then names the member and a repetition works |
+| `consensus/catalog_between_drain_and_replacement.py`, `consensus/outdated_members_file.py` | The watermark fell if only rolled-back disks had known of an added store | The promise is narrower: it needs that store in `store_names`, and the scripts now add it |
+| `storage/only_store_is_read_only.py` | With one coordinator, the only store cannot be replaced once its disk is read-only, since both are voters | Not fixed |
+
+Four more scripts changed without a regression. `identity/upgrade_on_full_copy_on_write_disk.py` uses a directory that ad0d03ff wrote, instead of an edited version number.
+`backups/backup_run_breaks_readers.py` waits for its second backup before it checks that one. Two scripts of `--output` write a statement, since `holders` now refuses an issuer that does not exist, and `reports/killed_overwrite_loses_output.py` accepts a refusal in its control too.

@@ -34,4 +34,4 @@ Refusing every longer row would also refuse trailing delimiters, trailing commen
 A correct row that has the form of a shifted one is refused, such as `Bob,none,G2,` or `Bob,none,G2,# note` among shorter rows.
 So is a file with an unquoted delimiter in the last column of every row, if accounts follow the selected column directly, and a file with such adjacent columns whose rows are below a comment that has enough delimiters to be one.
 A shift stays undetected without a header, in a row that is no longer than the header, and in a row that ends with an empty field or a comment if no shorter row has an account in the earlier column.
-Such a row has the form of a valid one. `reports/undetected_shift_of_column.py` is an expected failure.
+Such a row has the form of a valid one. [Its script is deleted](../bug-scripts.md#deleted).

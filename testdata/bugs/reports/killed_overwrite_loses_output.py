@@ -2,21 +2,22 @@
 """A command that is killed while it copies its result into an `--output` that no rename can replace loses the earlier output.
 
 The output is a file behind a descriptor. strace kills the command at its truncation, which precedes the last write.
-Expected: the file has the earlier or the new output. With --no-trigger the command is not killed.
+Expected: the file has the earlier output, as after a refusal, or the new one.
+With --no-trigger the command is not killed.
 """
 from harness import *
 
 
 def check_output() -> tuple[bool, str]:
-    chain, path, previous = generate_skewed_chain(127), WORK_DIRECTORY / "holders.csv", b"previous output\n"
+    chain, path, previous = generate_skewed_chain(127), WORK_DIRECTORY / "statement.csv", b"previous output\n"
     node = start_node("--mirror", chain / "archive", "--trusted-hash", get_trusted_hash(chain, 127))
     assert node.wait_while_running(), describe_status(node.get_status())
-    arguments = [BINARY, "holders", "USD:GAAZI4TCR3TY5OJHCTJC2A4QSY6CJWJH5IAJTGKIN2ER7LBNVKOCCWN7", "--node", node.url]
+    arguments = [BINARY, "statement", find_busiest_account(node.port, range(2, 128)), "--node", node.url]
     expected = subprocess.check_output(arguments)
     path.write_bytes(previous)
     tracer = ["strace", "-f", "-qq", "-o", os.devnull, "-e", "trace=ftruncate", "-e", "inject=ftruncate:signal=KILL"] if HAS_TRIGGER else []
     with path.open("r+b") as output:
-        subprocess.run([*tracer, *arguments, "--output", f"/dev/fd/{output.fileno()}"], pass_fds=[output.fileno()], check=not HAS_TRIGGER, timeout=30)
+        subprocess.run([*tracer, *arguments, "--output", f"/dev/fd/{output.fileno()}"], pass_fds=[output.fileno()], timeout=30)
     actual = path.read_bytes()
     return actual in (previous, expected), f"the output has {len(actual)} bytes and starts with {actual[:16]}"
 

@@ -11,12 +11,12 @@ from harness import *
 def check_output():
     node = Node("node", *get_source_flags(generate_chain(ledger_count=127)))
     node.require_synced()
-    path = WORK_DIRECTORY / "holders.csv"
+    path = WORK_DIRECTORY / "statement.csv"
     path.write_bytes(b"previous output\n")
     with path.open("r+b") as output:
         if HAS_TRIGGER:
             fcntl.flock(output, fcntl.LOCK_EX)
-        arguments = ["holders", "USD:GAAZI4TCR3TY5OJHCTJC2A4QSY6CJWJH5IAJTGKIN2ER7LBNVKOCCWN7", "--node", node.url, "--output", f"/dev/fd/{output.fileno()}"]
+        arguments = ["statement", find_busiest_account(node.port, range(2, 128)), "--node", node.url, "--output", f"/dev/fd/{output.fileno()}"]
         process = subprocess.Popen([BINARY, *arguments], pass_fds=[output.fileno()], env={**ENVIRONMENT, "TMPDIR": str(WORK_DIRECTORY)})
         cleanup.callback(kill_process, process)
         if wait_until(lambda: process.poll() is not None, 12):
