@@ -70,7 +70,7 @@ Three scripts in `reports/` accept the refusals of the strict account files and 
 | `identity/upgrade_on_full_disk.py`, `identity/admission_is_not_retried.py` | A store with a full disk did not start after an upgrade | Fixed |
 | `consensus/acknowledged_drain_is_lost.py` | `member remove` exited 0 for a removal that a restart undid | It exits 4 while the removal is pending. The script accepts that, if the node then names the member and a repetition works |
 | `consensus/catalog_between_drain_and_replacement.py`, `consensus/outdated_members_file.py` | The watermark fell if only rolled-back disks had known of an added store | The promise is narrower: it needs that store in `store_names`, and the scripts now add it |
-| `storage/only_store_is_read_only.py` | With one coordinator, the only store cannot be replaced once its disk is read-only, since both are voters | Not fixed |
+| `storage/only_store_is_read_only.py` | With one coordinator, the only store cannot be replaced once its disk is read-only, since both are voters | Open: a commit needs two disks. Copy the directory to a good disk instead |
 
 Four more scripts changed without a regression. `identity/upgrade_on_full_copy_on_write_disk.py` uses a directory that ad0d03ff wrote, instead of an edited version number.
 `backups/backup_run_breaks_readers.py` waits for its second backup before it checks that one. Two scripts of `--output` write a statement, since `holders` now refuses an issuer that does not exist, and `reports/killed_overwrite_loses_output.py` accepts a refusal in its control too.
