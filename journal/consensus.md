@@ -90,6 +90,8 @@ A declared loss is kept in the coordinator's memory only. A stored one would out
 - **A silent voter was removed even without a replacement,** since two of two is the same quorum as two of three. But it may be only
   frozen, and could then have stood in for another that dies. It now keeps its vote until another node can take it.
 - **A coordinator named every store as absent during a plain election,** because followers hear only the leader.
+- **`--unsafe` counted the voters in the survivors' records,** which may be old or empty. The search combined declarations with no rollback. Any two members now count as a majority.
+- **Every member was assumed to reach the raft leader.** One cut link stopped the sync, so a third member now relays. `independent-check.md` has both.
 
 ## The exhaustive search
 

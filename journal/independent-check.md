@@ -1,5 +1,68 @@
 # The independent check
 
+## The sixth check
+
+Made by a model that wrote none of the redesigned control plane (`consensus.md`), from `57431ab2` on, and repeated after its fixes, last at `8c1617a5`. No reply had wrong bytes.
+The watermark fell or was stale only after an operator's action on a majority that still ran. All figures are measured, on 11 cores of a machine with a load of over 100.
+
+### Method
+
+A new client and checker, in Python and outside the repository, share no code with the product. Each process has its own network namespace. The chain has 8,191 ledgers behind a mirror of
+1.5 Mbit/s, and grows by four a second, so a run covers the sync and following. Six to twelve clients send nine kinds of request to every store, most of them within two ledgers of the watermark.
+
+Each reply bounds the watermark: "latest" from both sides, data from below, and "not found" or "not synced" from above. It is a violation if its upper bound is below the lower bound of a reply
+that ended before it was sent. Headers, transactions and results are compared with the archive's bytes; meta, accounts and digests with a node that synced without faults. A random run ends with `verify`.
+
+A round has up to six overlapping faults: SIGKILL, SIGTERM, SIGSTOP, a silent host, partitions (whole, one-way, by reset, of one link, of one port), 25% loss, 200 kbit/s, syncs of 0.3 to 4 s,
+failed writes of the record followed by a kill of every member, and old or empty disks on one member or on all but one. The node must then advance without an operator, and with three or more stores
+also during a single fault. The shapes were 1+1, 1+3, 2+1, 3+1, 3+3 and 6+3 stores and coordinators. Directed runs follow the manual's procedures, or hold one fault.
+
+| Runs | Number | Requests | Faults | Violations |
+|---|---|---|---|---|
+| Random, before the fixes | 12 | 253,188 | 2,036 | 0 |
+| Directed, before | 17 | 78,446 | 257 | 348, in the three runs of findings 1 and 2 |
+| Random, after | 8 | 142,099 | 1,109 | 0 |
+| Directed, after | 11 | 64,490 | 188 | 0; the run of finding 2 was not repeated |
+
+### Promises
+
+| Promise | Result |
+|---|---|
+| The watermark never falls, and every reply that depends on it is linearizable across stores | Held, but for findings 1 and 2 |
+| It is reported only once it is durable | Held with failed writes of the record on up to every member |
+| Bytes, state hash and content digest equal those without faults | Held |
+| `synced_ledger` is the watermark, or null with unavailable ranges | Held. How soon a loss is detected was not checked |
+| A member with an old or empty disk catches up, and a cold start waits for every member and names the absent ones | Held |
+| Every coordinator may lose its disk beside a dead store, and stores answer "latest" without a coordinator | Held |
+| A majority of the voters and one coordinator suffice | Finding 3 |
+| No last copy is deleted | Held without any source, through 242 drains, additions, changes of `replicas`, wipes and other faults |
+| `store add` and `store drain` need no restart, a drained store blocks no start, and a second process with a name is refused | Held; finding 5 |
+| `member remove --lost` needs `--unsafe` for a majority, and its exit code tells the outcome | Findings 1 and 4 |
+| Another node's directory is refused with exit code 2, unchanged | Held for another `node_id` or role, and for the same `node_id` beside a quorum. Without one the process waits, and the 503 names it |
+| Clusters of ad0d03ff and 3652da2 upgrade with their watermark and digest, and the earlier release then refuses their directories | Held, also beside a drained store, a dead one and an old disk |
+| Credentials stay out of logs and replies; no panic | Held |
+
+### Findings
+
+| | Fault | Outcome |
+|---|---|---|
+| 1 | One store and the coordinator return with old or empty disks, cut off from the other two stores. These were removed without `--unsafe`, because the old records did not show them as voters. The watermark fell from 5,055 to 831, or to 0 | Fixed: any two members need `--unsafe`, as does any removal if no running member has a record |
+| 2 | Two of three stores are cut off, and the operator starts two others with their names, as the manual said. The first two kept answering 1,535 while the node reached 8,328 | Not detectable in general, since a replacement looks like a restart with an empty disk. The second assumption and the manual now state it |
+| 3 | One cut link between the raft leader and the only coordinator stopped the sync for as long as it lasted. A store that was cut from the raft leader answered no "latest", and stores that reached only the coordinator elected without end. ad0d03ff kept syncing in the first and last case | Fixed: a third member relays. The sync continued after 5 s. Moving the raft leadership was rejected, since no store can lead in the last case |
+| 4 | With three coordinators, `member remove --lost` exited 1 although it had removed the store: the cold start overtook one of its requests. It also exited 0 for a connected standby | Fixed |
+| 5 | A drained store under queries blamed the voters, because raft answers the reads of a removed node | Fixed |
+
+A store behind 100 kbit/s holds the watermark for 5 to 8 s, as in ad0d03ff. A raft leader that is frozen for 1.4 s of every 1.6 s can delay reads by as much, and none failed.
+
+### Changes to tests
+
+Two tests that removed members without `--unsafe` now pass it: the script `acknowledged_drain_is_lost.py`, and `TestEmptyMajorityFormsANodeOnlyOnceTheIntactStoreIsDeclaredLost`, which first requires the refusal.
+`TestLostMajorityIsRemovedOnlyAsUnsafe` names the second member alone, so that the refusal still comes from the coordinator.
+
+### Not checked
+
+Links with a fixed delay, since this kernel has no `netem`; the loss of unsynced writes; full disks; `sync` as the supervisor; more than six stores.
+
 ## The fifth check
 
 Made by a model that wrote none of the code under test, at `46bff07`, with most weight on the changes since `80afb86`, and repeated after its two fixes. No recorded reply had wrong
