@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"ledgersync/internal/engine"
@@ -84,6 +85,10 @@ func (p *provisionalStart) openSession(ctx context.Context) (engine.Session, err
 func (p *provisionalStart) isSuspected(ctx context.Context, err error) bool {
 	_, isDiskError := errors.AsType[*bucketlist.DiskError](err)
 	_, isUnsupported := errors.AsType[*engine.UnsupportedError](err)
+	// A state file cannot cause the failure of a local file.
+	if _, isFileError := errors.AsType[*fs.PathError](err); isFileError {
+		return false
+	}
 	return err != nil && ctx.Err() == nil && p.resolver.IsProvisional() && !isDiskError && !isUnsupported
 }
 

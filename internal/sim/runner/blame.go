@@ -21,7 +21,7 @@ func (r *run) checkHealthyParties(status *protocol.Status) {
 		r.wronglyBlamed[problem.Party] = true
 		violation := checker.NewViolation(checker.ViolationWrongBlame, "status blames the healthy party %s (source %q) after %.1fs: %s",
 			problem.Party, problem.Source, time.Since(r.injector.start).Seconds(), problem.Message)
-		violation.ConcernsSource = problem.Party != protocol.PartyLocalDisk
+		violation.ConcernsSource = problem.Party != protocol.PartyLocalDisk && r.Scenario.HasSourceFaults()
 		r.report.Violations = append(r.report.Violations, violation)
 	}
 }
