@@ -22,6 +22,7 @@ const (
 // voterOutage lasts from the kill or the permanent loss of a voter until it votes again or another member has its vote.
 type voterOutage struct {
 	isRestart   bool
+	startedAt   time.Time
 	connectedAt time.Time // zero until status lists the member as connected after the fault
 }
 
@@ -37,7 +38,7 @@ func (i *injector) recordOutages(fault *plannedFault) {
 		// A voter that is paused or cut off for a while returns with its vote.
 		losesVote := fault.IsKilling() || fault.DurationMilliseconds == nil && i.affected[target] == fault
 		if target.Role != cluster.RoleWorker && mayVote && losesVote {
-			i.outages[target] = voterOutage{isRestart: fault.IsKilling() || i.outages[target].isRestart}
+			i.outages[target] = voterOutage{startedAt: fault.firedAt, isRestart: fault.IsKilling() || i.outages[target].isRestart}
 		}
 	}
 }
@@ -53,7 +54,8 @@ func (i *injector) endOutages(status *protocol.Status, now time.Time) {
 	}
 	for member, outage := range i.outages {
 		switch {
-		case !isVoter(status, member):
+		// A member that has just failed can still be given a vote.
+		case !isVoter(status, member) && now.Sub(outage.startedAt) >= rejoinDuration:
 			delete(i.outages, member)
 		case i.affected[member] != nil, !isConnected[member.Name]:
 		case outage.connectedAt.IsZero():

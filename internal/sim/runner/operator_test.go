@@ -22,17 +22,20 @@ func TestOnlyARestartWithoutAMajorityOfTheVotersAllowsAColdStart(t *testing.T) {
 		steps    []step
 		expected bool
 	}{
-		"no fault":                            {nil, false},
-		"one voter restarts":                  {[]step{{stores, 0, kill, "store-0"}}, false},
-		"one of two voters restarts":          {[]step{{"store-0 coordinator-0", 0, kill, "store-0"}}, true},
-		"two voters restart":                  {[]step{{stores, 0, kill, "store-0 store-1"}}, true},
-		"two voters pause":                    {[]step{{stores, 0, pause, "store-0 store-1"}}, false},
-		"pause during a restart":              {[]step{{stores, 0, kill, "store-0"}, {stores, 0, pause, "store-1"}}, false},
-		"permanent loss during a restart":     {[]step{{stores, 0, kill, "store-0"}, {stores, 0, partition, "store-1"}}, true},
-		"rolling restart":                     {[]step{{stores, 0, kill, "store-0"}, {stores, rejoinDuration, kill, "store-1"}}, false},
-		"restart after the vote has moved":    {[]step{{stores, 0, kill, "store-0"}, {mixed, 0, kill, "store-1"}}, false},
-		"coordinators beside a dead voter":    {[]step{{stores, 0, kill, "store-0"}, {stores, 0, kill, "coordinator-0 coordinator-1"}}, false},
-		"coordinators after a vote has moved": {[]step{{stores, 0, kill, "store-0"}, {mixed, 0, kill, "coordinator-0 coordinator-1"}}, false},
+		"no fault":                         {nil, false},
+		"one voter restarts":               {[]step{{stores, 0, kill, "store-0"}}, false},
+		"one of two voters restarts":       {[]step{{"store-0 coordinator-0", 0, kill, "store-0"}}, true},
+		"two voters restart":               {[]step{{stores, 0, kill, "store-0 store-1"}}, true},
+		"two voters pause":                 {[]step{{stores, 0, pause, "store-0 store-1"}}, false},
+		"pause during a restart":           {[]step{{stores, 0, kill, "store-0"}, {stores, 0, pause, "store-1"}}, false},
+		"permanent loss during a restart":  {[]step{{stores, 0, kill, "store-0"}, {stores, 0, partition, "store-1"}}, true},
+		"restart while a vote may move":    {[]step{{stores, 0, kill, "store-0"}, {mixed, 0, kill, "store-1"}}, true},
+		"rolling restart":                  {[]step{{stores, 0, kill, "store-0"}, {stores, rejoinDuration, kill, "store-1"}}, false},
+		"restart after the vote has moved": {[]step{{stores, 0, kill, "store-0"}, {mixed, rejoinDuration, kill, "store-1"}}, false},
+		"coordinators beside a dead voter": {[]step{{stores, 0, kill, "store-0"}, {stores, 0, kill, "coordinator-0 coordinator-1"}}, false},
+		"coordinators after a vote has moved": {
+			[]step{{stores, 0, kill, "store-0"}, {mixed, rejoinDuration, kill, "coordinator-0 coordinator-1"}}, false,
+		},
 	} {
 		members, status := map[string]*Process{}, &protocol.Status{}
 		for _, memberName := range strings.Fields(stores + " coordinator-0 coordinator-1") {
@@ -50,7 +53,7 @@ func TestOnlyARestartWithoutAMajorityOfTheVotersAllowsAColdStart(t *testing.T) {
 			now := time.Now()
 			i.endOutages(status, now)
 			i.endOutages(status, now.Add(step.connectedDuration))
-			fault := &plannedFault{ProcessFault: scenario.ProcessFault{Action: step.action}, before: status}
+			fault := &plannedFault{ProcessFault: scenario.ProcessFault{Action: step.action}, before: status, firedAt: now}
 			if step.action != partition {
 				fault.DurationMilliseconds = new(1000)
 			}
