@@ -49,7 +49,7 @@ func (l *lease) followTip() error {
 
 // followLedgers closes each ledger as soon as the network has it.
 func (f *follower) followLedgers() error {
-	ctx, cancel := context.WithCancel(f.ctx)
+	ctx, cancel := context.WithCancel(f.getBackgroundContext())
 	go func() {
 		defer close(f.poller.pages)
 		f.poller.pollLedgers(ctx, max(f.Range.First-1, 1))

@@ -9,6 +9,7 @@ import (
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
@@ -16,8 +17,26 @@ import (
 
 var errReplyTooLarge = fmt.Errorf("the reply has more than %d bytes; if it is one ledger, %w", maxReplyBytes, archive.ErrLedgerTooLarge)
 
+// progressBytes is the part of a reply that counts as progress. No error reply is as long.
+const progressBytes = 64 << 10
+
+// progressCounter calls noteProgress for each progressBytes that are written to it.
+type progressCounter struct {
+	noteProgress func()
+	pendingBytes int
+}
+
+func (c *progressCounter) Write(data []byte) (int, error) {
+	if c.pendingBytes += len(data); c.pendingBytes >= progressBytes {
+		c.pendingBytes = 0
+		c.noteProgress()
+	}
+	return len(data), nil
+}
+
 // readReply reads body, and acquires slot before it reads more than largeReplyBytes.
 func readReply(ctx context.Context, body io.Reader, slot *archive.LargeInputSlot) ([]byte, error) {
+	body = io.TeeReader(body, &progressCounter{noteProgress: activity.GetObserver(ctx)})
 	content, err := io.ReadAll(io.LimitReader(body, largeReplyBytes))
 	if err != nil || len(content) < largeReplyBytes {
 		return content, err

@@ -38,7 +38,7 @@ def check_halt(is_throttled: bool = False):
 
     wait_until(has_exited, TIMEOUT_SECONDS, 0.2)
     log(f"exit code {clone.process.poll()}, halts seen {halts}, {describe_status(clone.get_status())}")
-    return clone.process.poll() is None
+    return clone.process.poll() != 3  # Exit code 1 would ask for a meta source instead of naming the clone source.
 
 
 if __name__ == "__main__":
