@@ -7,15 +7,16 @@ import (
 
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
 const (
 	// invalidGrace replaces PublishGrace when every source serves wrong content for the file, or is a backup, which publishes nothing.
-	invalidGrace = 15 * time.Second
+	invalidGrace = 3 * trust.RetryInterval
 	// haltDelay is how long a halt above the watermark leaves the state at syncing.
-	haltDelay = 20 * time.Second
+	haltDelay = 4 * trust.RetryInterval
 	// A synced node stays synced until it is this many ledgers behind the tip.
 	// Without replay it must wait for the mirrors to publish each checkpoint.
 	maxFollowerLag = 32

@@ -20,7 +20,7 @@ import (
 // How long a new leader waits for running workers to restate their leases. After
 // a failover they may first have to notice that the old leader is silent.
 const (
-	warmWorkerWait = 1500 * time.Millisecond
+	warmWorkerWait = 6 * protocol.HeartbeatInterval
 	coldWorkerWait = 400 * time.Millisecond
 )
 

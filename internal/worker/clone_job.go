@@ -25,9 +25,9 @@ const maxFetchedBytes = 256 << 30
 
 const (
 	// candidateTimeout is the time after which a job with a transient failure tries no further candidate. It allows for one stalled endpoint.
-	candidateTimeout = 15 * time.Second
+	candidateTimeout = httpclient.StallTimeout * 3 / 2
 	// earlierFileTimeout bounds each read of a state file or a header file, which others can supply.
-	earlierFileTimeout = 4 * time.Second
+	earlierFileTimeout = 2 * hedgeInterval
 )
 
 // cloneJob is one clone lease: it fetches, proves and indexes the segments of a range, and uploads them as replay does.

@@ -8,13 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
 
 // failedSourceDelay is how long a source that did not answer is asked last.
-const failedSourceDelay = 30 * time.Second
+const failedSourceDelay = 3 * httpclient.StallTimeout
 
 // cloneSources holds what a worker has learned about the clone sources. It is safe for concurrent use.
 type cloneSources struct {

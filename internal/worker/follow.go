@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -17,8 +18,7 @@ import (
 const (
 	// publicationGrace is how long the follower waits for the files of the newest
 	// checkpoint that it needs. Then it fetches them and reports a failure, and the coordinator decides whether they are due.
-	publicationGrace         = 20 * time.Second
-	publicationRetryInterval = 250 * time.Millisecond
+	publicationGrace = 2 * httpclient.StallTimeout
 )
 
 // follower is the state of a LeaseFollow.
@@ -202,7 +202,7 @@ func (f *follower) waitForPublication(anchor chain.Anchor) error {
 		return context.Cause(f.ctx)
 	}
 	for startTime := time.Now(); time.Since(startTime) < publicationGrace; {
-		if f.isPublished(anchor) || !wait.Sleep(f.ctx, publicationRetryInterval) {
+		if f.isPublished(anchor) || !wait.Sleep(f.ctx, retryInterval) {
 			break
 		}
 	}

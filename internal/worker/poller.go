@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
@@ -21,7 +22,7 @@ const (
 	initialPageLedgers = 8
 	maxQueuedPages     = 1024
 
-	belowWindowRetryTimeout = 30 * time.Second
+	belowWindowRetryTimeout = 3 * httpclient.StallTimeout
 )
 
 // ledgerPage is consecutive ledgers from the network.

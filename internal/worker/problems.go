@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -18,14 +19,17 @@ type problemKind struct {
 	lifetime time.Duration
 }
 
+// problemLifetime outlasts the retries of a request, and the search for another leader.
+const problemLifetime = httpclient.LongStallTimeout
+
 var (
-	problemDiskFull = problemKind{"disk is full", protocol.PartyLocalDisk, time.Minute}
-	problemDamage   = problemKind{"local file is damaged", protocol.PartyLocalDisk, 10 * time.Minute}
-	problemUpload   = problemKind{"no store accepts a segment", protocol.PartyCluster, time.Minute}
-	problemLookup   = problemKind{"no store answers for a deep bucket", protocol.PartyCluster, time.Minute}
-	problemMirrors  = problemKind{"no store can fetch a deep bucket", protocol.PartyMirror, 5 * time.Minute}
-	problemNetwork  = problemKind{"the network does not answer", protocol.PartyTrust, time.Minute}
-	problemWindow   = problemKind{"the network does not retain a needed ledger", protocol.PartyTrust, time.Minute}
+	problemDiskFull = problemKind{"disk is full", protocol.PartyLocalDisk, problemLifetime}
+	problemDamage   = problemKind{"local file is damaged", protocol.PartyLocalDisk, 10 * problemLifetime}
+	problemUpload   = problemKind{"no store accepts a segment", protocol.PartyCluster, problemLifetime}
+	problemLookup   = problemKind{"no store answers for a deep bucket", protocol.PartyCluster, problemLifetime}
+	problemMirrors  = problemKind{"no store can fetch a deep bucket", protocol.PartyMirror, 5 * problemLifetime}
+	problemNetwork  = problemKind{"the network does not answer", protocol.PartyTrust, problemLifetime}
+	problemWindow   = problemKind{"the network does not retain a needed ledger", protocol.PartyTrust, problemLifetime}
 )
 
 // raisedProblem has the latest message and the time of the first occurrence, by which the leader identifies a problem that persists.
@@ -57,14 +61,11 @@ func (s *problemSet) addWarning(party protocol.Party, warning error) {
 	}
 }
 
-// leaseFailureLifetime outlasts the search for another leader.
-const leaseFailureLifetime = time.Minute
-
 func (s *problemSet) recordLeaseFailure(message string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.leaseFailure.Problem = protocol.Problem{Party: protocol.PartyLocalDisk, Source: s.source, Message: message}
-	s.leaseFailure.expiryTime = time.Now().Add(leaseFailureLifetime)
+	s.leaseFailure.expiryTime = time.Now().Add(problemLifetime)
 }
 
 // repeatLeaseFailure reports a recent local error again. No leader acknowledges a result, and the last one may have been cut off.

@@ -14,7 +14,7 @@ import (
 const (
 	// reportInterval leaves slack within protocol.HeartbeatInterval.
 	reportInterval      = protocol.HeartbeatInterval * 4 / 5
-	mirrorStatsInterval = time.Second
+	mirrorStatsInterval = 4 * protocol.HeartbeatInterval
 )
 
 // reporter holds what one session has been told.

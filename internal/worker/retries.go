@@ -3,13 +3,17 @@ package worker
 import (
 	"context"
 	"time"
+
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
-	minStoreBackoff = 25 * time.Millisecond
-	maxStoreBackoff = time.Second
+	// retryInterval is the first or the only delay before a failed read of a source, or a write to a full disk, is repeated.
+	retryInterval   = protocol.HeartbeatInterval
+	minStoreBackoff = retryInterval / 10
+	maxStoreBackoff = 4 * retryInterval
 	// problemDelay is how long a failure lasts before it is reported as a problem.
-	problemDelay = 2 * time.Second
+	problemDelay = protocol.LeaseStallTimeout / 3
 )
 
 // retries paces the attempts of one request to the stores, and shows why it waits.

@@ -15,11 +15,10 @@ import (
 )
 
 const (
-	// A source that has failed is asked again, with this backoff, for as long as another is awaited.
-	minSourceBackoff = 250 * time.Millisecond
-	maxSourceBackoff = 4 * time.Second
+	// A source that has failed is asked again, with a backoff up to maxSourceBackoff, for as long as another is awaited.
+	maxSourceBackoff = 2 * hedgeInterval
 	// hedgeInterval is how long a lease may make no progress before the next source is asked too.
-	hedgeInterval = 2 * time.Second
+	hedgeInterval = protocol.LeaseStallTimeout / maxSilentIntervals
 	// maxSilentIntervals is the number of those after which an optional source is no longer awaited.
 	maxSilentIntervals = 3
 	// outrunDuration is how long the next source is asked beside the mirrors at once, after it has answered while they were silent.
@@ -146,7 +145,7 @@ func repeatRead[T any](ctx context.Context, index int, source partSource[T], ans
 		case <-ctx.Done():
 			return
 		}
-		if err == nil || !wait.Sleep(ctx, wait.ComputeBackoff(minSourceBackoff, maxSourceBackoff, failureCount)) {
+		if err == nil || !wait.Sleep(ctx, wait.ComputeBackoff(retryInterval, maxSourceBackoff, failureCount)) {
 			return
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/storage/segment"
@@ -17,8 +16,6 @@ import (
 
 const (
 	spoolBlockBytes = 128 << 10
-	// diskRetryInterval separates the attempts to write to a full disk.
-	diskRetryInterval = 250 * time.Millisecond
 )
 
 var blockPool = sync.Pool{New: func() any { return new([spoolBlockBytes]byte) }}
@@ -123,7 +120,7 @@ func (s *spool) writePiece(block *spoolBlock, offset int64, piece []byte) error 
 			return err
 		}
 		s.problems.raiseProblem(problemDiskFull, err)
-		if !wait.Sleep(s.ctx, diskRetryInterval) {
+		if !wait.Sleep(s.ctx, retryInterval) {
 			return context.Cause(s.ctx)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	// engineRetryInterval is the time between attempts at a ledger that the
 	// engine failed on, in case the worker's hardware was at fault.
-	engineRetryInterval = time.Minute
+	engineRetryInterval = 10 * stallTimeout
 	// probeInterval is the time between the rounds of a block.
 	probeInterval = trust.RetryInterval
 	// outageTimeout is how long no lease may advance after a transient timeout before the halt is settled.

@@ -17,7 +17,7 @@ const (
 	minLoadShare = 0.15
 	// orphanDelay is how long the range of a lost lease waits for an idle worker
 	// before a busy one runs it beside its own.
-	orphanDelay = 900 * time.Millisecond
+	orphanDelay = 3 * reconnectGrace
 )
 
 // assignChunks gives idle workers to the ranges that would finish last, and cuts

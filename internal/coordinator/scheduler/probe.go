@@ -21,7 +21,7 @@ const (
 	// faultyRoundCount is the number of consecutive rounds in which a worker must fail beside a success before it is named.
 	faultyRoundCount = 3
 	// maxFaultBackoff bounds the time between those rounds, during which the worker gets no lease.
-	maxFaultBackoff = 30 * time.Second
+	maxFaultBackoff = 5 * stallTimeout
 )
 
 // round is the simultaneous probes of one part. The failure of a lease only starts a round, since its

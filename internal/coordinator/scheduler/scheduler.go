@@ -15,16 +15,14 @@ import (
 
 const (
 	// reconnectGrace is how long a disconnected worker keeps its leases.
-	reconnectGrace = 300 * time.Millisecond
+	reconnectGrace = protocol.HeartbeatInterval * 6 / 5
 	// reportGrace is how long the stores may take to report an uploaded segment.
-	reportGrace = 2 * time.Second
-	// stallTimeout is how long a lease may show no progress before its work is offered again.
-	// The lease keeps running, and the one that is further ahead stays.
-	stallTimeout = 6 * time.Second
+	reportGrace  = stallTimeout / 3
+	stallTimeout = protocol.LeaseStallTimeout
 	// maxStallDoublings bounds the growth of stallTimeout among the copies of one retry.
 	maxStallDoublings = 8
 	// joinTimeout is how long work is held back for expected workers that have not connected.
-	joinTimeout = 3 * time.Second
+	joinTimeout = stallTimeout / 2
 )
 
 // Config is fixed for the life of a Scheduler.

@@ -10,7 +10,7 @@ import (
 )
 
 // badStartTimeout is how long a snapshot without a good copy is avoided.
-const badStartTimeout = 20 * time.Second
+const badStartTimeout = 4 * probeInterval
 
 // badStart marks a segment boundary at which no chunk should start.
 type badStart struct {

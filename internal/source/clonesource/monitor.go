@@ -18,16 +18,16 @@ import (
 )
 
 const (
-	minPollInterval = 250 * time.Millisecond
-	pollInterval    = 5 * time.Second
+	minPollInterval = protocol.HeartbeatInterval
+	pollInterval    = stallTimeout / 2
 	// maxDigestRetryDelay separates the reads of running digests that do not yield the content digest.
-	maxDigestRetryDelay = 20 * time.Second
+	maxDigestRetryDelay = 2 * stallTimeout
 	// syncingPollInterval is that of a source whose watermark the node waits for.
-	syncingPollInterval = 500 * time.Millisecond
+	syncingPollInterval = 2 * minPollInterval
 	// idleTimeout is how long a syncing source may show no progress before the node no longer waits for it.
-	idleTimeout = time.Minute
+	idleTimeout = 6 * stallTimeout
 	// discoveryTimeout is how long a clone waits for the first answers of the other stores of a node.
-	discoveryTimeout = 2 * time.Second
+	discoveryTimeout = stallTimeout / 5
 	// maxDiscoveredStores limits the endpoints that the manifests may add.
 	maxDiscoveredStores = 256
 )

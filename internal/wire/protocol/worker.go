@@ -6,6 +6,10 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
+// LeaseStallTimeout is how long a lease may show no progress before its work is offered again. The lease keeps
+// running, and the one that is further ahead stays. The timers of the scheduler and of a lease's reads derive from it.
+const LeaseStallTimeout = 24 * HeartbeatInterval
+
 // LeaseKind is the job that a lease assigns.
 type LeaseKind string
 
