@@ -177,6 +177,11 @@ func (s *Scheduler) confirmUrgentRetry(now time.Time) {
 // listUntriedWorkers returns the workers that have neither failed at block nor hung in a retry of it.
 func (s *Scheduler) listUntriedWorkers(now time.Time, block *Block) []*worker {
 	retries := s.listRetries(block.index)
+	for l := range s.iterateLeases(protocol.LeaseFollow) { // No chunk retries the followers' range.
+		if l.Replayed <= block.Boundary {
+			retries = append(retries, l)
+		}
+	}
 	return slices.DeleteFunc(s.listActiveWorkers(), func(w *worker) bool {
 		isHung := func(l *lease) bool { return l.worker == w && now.Sub(l.activityTime) > probeTimeout }
 		return slices.Contains(block.failedWorkers, w.name) || slices.ContainsFunc(retries, isHung)

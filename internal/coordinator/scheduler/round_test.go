@@ -189,3 +189,26 @@ func TestFailureOfAFollowerCountsUnlessAnotherHasPassedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowersThatWaitAtAFailureWithoutAPartConfirmIt(t *testing.T) {
+	h, result := newHarness(1000, 4), newFailure(archive.CategoryTransactions, 1023, protocol.AnswerTransient)
+	h.SetTip(h.target)
+	requireSynced(t, h, time.Minute)
+	h.runFor(time.Second, 0)
+	for _, w := range h.workers {
+		w.lacksNetwork = true
+	}
+	h.target++
+	h.SetTip(h.target)
+	h.runFor(time.Minute, 0)
+	for name, w := range h.workers {
+		if len(w.leases) > 0 {
+			result.Part, result.LeaseProgress, w.leases = nil, w.leases[0].LeaseProgress, nil
+			if err := h.ApplyReport(h.now, name, &protocol.WorkerReport{Results: []protocol.LeaseResult{*result}}); err != nil {
+				t.Fatal(err)
+			}
+			break
+		}
+	}
+	requireBlock(t, h, maxHaltDelay)
+}
