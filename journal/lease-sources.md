@@ -34,13 +34,14 @@ Headers from the stores or the endpoint do not raise the verified checkpoint, wh
 Two smaller causes had hidden behind these. A follower asked for the whole checkpoint of its highest ledger, where a source may end. And if the endpoint's window starts in a source's last checkpoint,
 no single source has the headers that link them, so the monitor now anchors the source's last ledger. A follower whose walk fails also replays up to the highest anchor below that file.
 
-A second reader found three more paths, each now with a test:
+A second reader found four more paths, each now with a test:
 
 | Path | Effect |
 |---|---|
 | One failed or outrun read puts a clone source after the lakes, whose meta was not compared with the source's digests | A halt as `other_digest`, for good |
 | A snapshot's meta was asked only of the clone sources, although the engine needs none if there is an endpoint | Every snapshot was bad while the source was down |
 | A worker never forgot where the endpoint's window had started | A halt although the URL led to a longer window by then. A probe now asks again |
+| Only a whole page of the endpoint counted as progress | A halt if a page took over 6 s. Each 64 KiB now counts. An endpoint whose first byte takes that long is still given up |
 
 ## Cost
 

@@ -41,7 +41,7 @@ Ordinary retries continue beside the rounds, so liveness never depends on a prob
 ## What a probe cannot repeat
 
 Meta that the engine rejects, and a bucket with another hash, show only in a replay. So does any failure of a worker whose own probe of that part has just passed, which keeps an inexact probe from causing a loop.
-Such a block is confirmed once three workers, or all, have failed at it or have received nothing for 12 s in a retry. A snapshot with such a bucket is ruled out on one report.
+Such a block is confirmed once three workers, or all, have failed at it or have received nothing for 12 s in a retry or as a follower. A snapshot with such a bucket is ruled out on one report.
 
 ## What a second reader broke
 
@@ -56,6 +56,7 @@ A model that had not written the rounds found these by reading, and confirmed ea
 | Two snapshots pass probes and fail in turn | A worker remembered one passed part, so neither was ever ruled out | It remembers all |
 | A failure that no probe repeats has a transient answer | It halted on one report | The rule above. The special case is deleted |
 | A healthy worker's walk ends and uncovers another's failure | It was taken for the reporter, and its passed probe confirmed the halt | Only the walk that failed at that file is its reporter |
+| Two followers wait for one file and fail in turn | Each failure was dropped because the other had just started, so no halt came. The script of this case had passed on a false request for a meta source | The other follower must be ahead |
 
 A mirror whose answers are random for each request can still fail one worker three times beside a success. No finite number of rounds excludes that, and the message states only what was observed.
 
