@@ -78,10 +78,8 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 				return err
 			}
 		}
-		if request.ChangeSettings != nil {
-			if err := checkAddedNetworks(command, leader, request.ChangeSettings.NetworkURLs); err != nil {
-				return err
-			}
+		if err := checkAddedNetworks(command, leader, &request); err != nil {
+			return err
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
 		defer cancel()

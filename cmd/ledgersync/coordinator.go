@@ -22,11 +22,11 @@ func init() { rootCommands = append(rootCommands, newCoordinatorCommand) }
 
 type coordinatorOptions struct {
 	roleOptions
-	node                          config.Node
-	index                         int
-	nodeID, internalListen        string
-	readThrough, replacesSettings bool
-	runID                         string
+	node                   config.Node
+	index                  int
+	nodeID, internalListen string
+	readThrough            bool
+	minSettingsRevision    uint64
 }
 
 func newCoordinatorCommand() *cobra.Command {
@@ -52,8 +52,8 @@ for one that is gone, status says so, and 'ledgersync member remove --lost NAME'
 	flags.IntVar(&options.index, "index", -1, "`index` of this coordinator in --coordinator-addresses; -1 finds it from this machine's addresses")
 	flags.StringVar(&options.internalListen, "internal-listen", "", "`HOST:PORT` to bind for workers and stores (default: the port of its address, on every interface)")
 	flags.BoolVar(&options.readThrough, "read-through", true, "let stores fetch each large bucket once and answer lookups in it; if false, workers load whole snapshots, which suits workers that all share one --bucket-directory")
-	flags.BoolVar(&options.replacesSettings, "replace-settings", false, "replace the node's mirrors, network, replicas and timeouts by those given here, as sync does")
-	flags.StringVar(&options.runID, "run-id", "", "with --replace-settings, undo the mirror commands only at the first start with this `ID` (default: random)")
+	flags.Uint64Var(&options.minSettingsRevision, "min-settings-revision", 0,
+		"replace the node's settings by those given here if their `revision` is lower; sync sets it")
 	return makeConfigurable(command)
 }
 
@@ -97,7 +97,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 			Mirrors: sources.Mirrors, MetaSources: sources.MetaSources, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
-			ReadThrough: options.readThrough, RemoteLevel: node.RemoteLevel, ReplacesSettings: options.replacesSettings, RunID: options.runID,
+			ReadThrough: options.readThrough, RemoteLevel: node.RemoteLevel, MinSettingsRevision: options.minSettingsRevision,
 		})
 		if _, isMisconfigured := errors.AsType[*coordinator.ConfigurationError](err); isMisconfigured {
 			return newUsageError("%w", err)

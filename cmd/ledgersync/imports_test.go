@@ -27,7 +27,7 @@ var groupImports = map[string]string{
 	"consensus":   `stellar|wire`,
 	"nodestate":   `stellar|wire|consensus`,
 	"replication": `stellar|wire|nodestate`,
-	"migration":   `stellar|storage|wire|consensus|nodestate|replication|store/(segmentstore|statefile)`,
+	"migration":   `stellar|source/mirror|storage|wire|consensus|nodestate|replication|store/(segmentstore|statefile)`,
 	"coordinator": `stellar|engine|source|wire|` + memberGroups,
 	"worker":      `stellar|engine|source|storage|wire`,
 	"store":       `stellar|source|storage|wire|` + memberGroups,

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
@@ -313,5 +314,29 @@ func TestMirrorBandwidthIsCappedOverAllWorkers(t *testing.T) {
 	t.Logf("%d bytes at %.1f Mbit/s", capped.sentBytes.Load(), actual)
 	if actual > 1.25*maxMbitPerSecond {
 		t.Errorf("expected at most %d Mbit/s and an initial burst, actual %.1f", maxMbitPerSecond, actual)
+	}
+}
+
+func TestSettingsApplyReplacesAMirrorOfTheConfiguration(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 4095, 0.5)
+	removed, added := startCountingMirror(t, source, 0), startCountingMirror(t, source, 0)
+	cluster := startCluster(t, source, "--mirror", removed.url, "--segment-ledgers", "64", "--workers", "1")
+	cluster.startStore("store-0")
+	cluster.waitForStatus("the passphrase", func(status *protocol.Status) bool { return status.Identity.Passphrase != "" })
+	content, err := os.ReadFile(cluster.configPath)
+	requireNoError(t, err)
+	edited := strings.ReplaceAll(string(content), strings.TrimSuffix(removed.url, "/"), strings.TrimSuffix(added.url, "/"))
+	requireNoError(t, os.WriteFile(cluster.configPath, []byte(edited), 0o600))
+	cluster.administer("settings", "apply")
+	cluster.startWorker("fast")
+	status := cluster.requireSynced(source)
+	expectedName, err := mirror.NormalizeURL(added.url)
+	requireNoError(t, err)
+	if len(status.Mirrors) != 1 || status.Mirrors[0].URL != expectedName || status.Mirrors[0].FilesVerified == 0 {
+		t.Errorf("expected only the mirror %s, actual %+v", added.url, status.Mirrors)
+	}
+	if len(status.SettingsDifferences) != 2 { // The coordinator has not read the edited file.
+		t.Errorf("expected a difference for each mirror, actual %q", status.SettingsDifferences)
 	}
 }

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/preflight"
 	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/stellar/chain"
@@ -20,15 +21,21 @@ import (
 
 func init() {
 	rootCommands = append(rootCommands, func() *cobra.Command {
-		return newParentCommand("settings", "Change the settings of a running cluster", []func() *cobra.Command{newSettingsSetCommand})
+		subcommands := []func() *cobra.Command{newSettingsApplyCommand, newSettingsSetCommand}
+		return newParentCommand("settings", "Change the settings of a running cluster", subcommands)
 	})
 }
+
+const (
+	dataUsageOfSettings    = "data `directory` of a running sync command, which refuses every change; restart sync with other flags instead"
+	noCheckUsageOfSettings = "set the network without probing it from this machine, or remove it during an unfinished sync"
+)
 
 func newSettingsSetCommand() *cobra.Command {
 	command := newAdminCommand(&cobra.Command{
 		Use:   "set KEY=VALUE...",
 		Short: "Change replicas, network, transient_timeout, publish_grace or store_timeout",
-		Long: `A node keeps the settings that it was created with; later, a coordinator's configuration only adds sources.
+		Long: `A node keeps the settings that it was created with; a changed configuration needs 'ledgersync settings apply'.
 A node that sync runs refuses this command: restart sync with other flags.
 Repeat network for several endpoints; network=none stops following. An endpoint that does not answer
 or follows another chain is refused, and so is network=none during an unfinished sync.
@@ -47,14 +54,61 @@ or follows another chain is refused, and so is network=none during an unfinished
 		}
 		return protocol.AdminRequest{ChangeSettings: change}, nil
 	})
-	command.Flag("data").Usage = "data `directory` of a running sync command, which refuses every change; restart sync with other flags instead"
-	command.Flags().Bool("no-check", false, "set the network without probing it from this machine, or remove it during an unfinished sync")
+	command.Flag("data").Usage = dataUsageOfSettings
+	command.Flags().Bool("no-check", false, noCheckUsageOfSettings)
 	return command
 }
 
-// checkAddedNetworks probes each of urls, or checks the argument network=none.
-func checkAddedNetworks(command *cobra.Command, leader *transport.LeaderClient, urls []string) error {
-	removesNetwork := slices.Contains(command.Flags().Args(), "network=none")
+func newSettingsApplyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "apply --config FILE",
+		Short: "Replace the node's sources, replicas and timeouts by those of the configuration",
+		Long: `The node then uses exactly the mirrors, meta sources and network endpoints that a coordinator would read from the
+file and the LEDGERSYNC_* variables. An omitted count or timeout keeps its value. 'ledgersync status' lists the differences.
+An endpoint that does not answer or follows another chain is refused, and so is the removal of the network during an
+unfinished sync. A node that sync runs refuses this command: restart sync with other flags.`,
+		Example: "  ledgersync settings apply --config ledgersync.toml",
+		Args:    cobra.NoArgs,
+	}
+	newAdminCommand(command, "The settings are those of the configuration.", func(string) (protocol.AdminRequest, error) {
+		settings, err := readConfiguredSettings(command)
+		return protocol.AdminRequest{ApplySettings: settings}, err
+	})
+	command.Flag("data").Usage = dataUsageOfSettings
+	command.Flags().Bool("no-check", false, noCheckUsageOfSettings)
+	return command
+}
+
+// readConfiguredSettings returns the settings with which a coordinator would create a node.
+func readConfiguredSettings(command *cobra.Command) (*protocol.NodeSettings, error) {
+	var node config.Node
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.String(config.FileFlag, command.Flag(config.FileFlag).Value.String(), "")
+	node.AddFlags(flags)
+	config.UseDecimalIntegers(flags)
+	if err := applyConfiguration(command, flags, "coordinator"); err != nil {
+		return nil, err
+	}
+	replicaCount := node.Replicas
+	node.Replicas = 0 // The leader compares it with the members, which store_names need not list.
+	sources, err := node.Resolve()
+	return &protocol.NodeSettings{
+		Replicas: replicaCount, TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
+		NetworkURLs: node.NetworkURLs, Mirrors: sources.Mirrors, MetaSources: sources.MetaSources,
+	}, err
+}
+
+// checkAddedNetworks probes each endpoint that request sets, or checks the removal of every endpoint.
+func checkAddedNetworks(command *cobra.Command, leader *transport.LeaderClient, request *protocol.AdminRequest) error {
+	var urls []string
+	var removesNetwork bool
+	if change := request.ChangeSettings; change != nil {
+		urls = change.NetworkURLs
+		removesNetwork = change.RemoveNetwork
+	} else if settings := request.ApplySettings; settings != nil {
+		urls = settings.NetworkURLs
+		removesNetwork = len(urls) == 0
+	}
 	if len(urls) == 0 && !removesNetwork || command.Flag("no-check").Value.String() == "true" {
 		return nil
 	}
@@ -63,6 +117,9 @@ func checkAddedNetworks(command *cobra.Command, leader *transport.LeaderClient, 
 	status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
 	if err != nil {
 		return err
+	}
+	if request.ApplySettings != nil && removesNetwork && !status.Following {
+		return nil
 	}
 	if removesNetwork {
 		return checkNetworkRemoval(status)

@@ -80,9 +80,6 @@ func (l *leader) planChange(request *protocol.AdminRequest) (recordChange, error
 	case request.CancelDrain != "":
 		return l.stores.planCancellation(request.CancelDrain)
 	}
-	if l.unsavedSettings != nil {
-		return nil, errSettingsChanged
-	}
 	settings, err := l.planSettings(request)
 	if err != nil {
 		return nil, newRefusal("%v", err)
@@ -99,10 +96,11 @@ func (l *leader) planChange(request *protocol.AdminRequest) (recordChange, error
 // planSettings returns the record's settings after the change of request.
 func (l *leader) planSettings(request *protocol.AdminRequest) (protocol.NodeSettings, error) {
 	previous := l.record.Settings
-	if request.ChangeSettings != nil && l.options.ReplacesSettings {
+	changesValues := request.ChangeSettings != nil || request.ApplySettings != nil
+	if changesValues && l.options.isRunBySync() {
 		return previous, fmt.Errorf("%s takes these settings from its flags; restart it, or the sync command, with the new ones", l.options.Name)
 	}
-	settings, err := changeSettings(pruneRemovals(previous, l.options.NetworkURLs), request, countActiveStores(l.record))
+	settings, err := changeSettings(previous, l.options.getSettings(), request, countActiveStores(l.record))
 	if err != nil {
 		return previous, err
 	}

@@ -43,7 +43,7 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 	highest.Ledger = l.prefix.anchors.GetHighest()
 	highest.Hash, _ = l.prefix.anchors.GetHash(highest.Ledger)
 
-	mirrors := listMirrors(&l.nodeSettings)
+	mirrors := slices.Clone(l.nodeSettings.Mirrors)
 	for _, url := range slices.Sorted(maps.Keys(l.mirrorUse.totals)) {
 		if len(withoutMirror(mirrors, url)) == len(mirrors) {
 			mirrors = append(mirrors, protocol.MirrorConfig{URL: url})

@@ -63,6 +63,7 @@ func startFollowingClone(t *testing.T, handler http.HandlerFunc, directory strin
 	n.waitForWatermark(511)
 	url, _ := n.startTipServer(testIdentity.Passphrase, newTrueAnchor(560))
 	n.options.NetworkURLs, n.options.CloneSources, n.options.ContentDigest = []string{url}, []string{sourceURL}, contentDigest
+	n.options.MinSettingsRevision = 100
 	n.restart()
 	n.waitForWatermark(511)
 	c := &followingClone{testNode: n, worker: n.startWorker("worker", nil)}

@@ -140,7 +140,8 @@ func TestColdStartWaitsForTheNewestStore(t *testing.T) {
 
 			stopStores(stores[0], stores[1])
 			stores[0].storeDisk = storeDisk
-			n.options.StoreTimeout, n.options.ReplacesSettings = time.Second, true
+			n.options.StoreTimeout = time.Second
+			n.options.MinSettingsRevision = 100
 			n.restartOn(coordinatorDisk)
 			startStores(stores[0], stores[2])
 			n.requireUnavailable(lateDuration, "store-b")

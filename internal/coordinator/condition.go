@@ -95,7 +95,7 @@ func (l *leader) updateCondition(now time.Time) {
 		c.hasWork = search.block == nil && (!workers.isScheduling || workers.scheduler.HasWork(now))
 		workers.releaseWorkers(!c.hasWork && (c.state == protocol.StateSynced || c.state == protocol.StateHalted))
 		if l.updateAbsences(now); l.isReportable && l.isWorking {
-			l.updateDerivedProblems(now, listMirrors(&l.nodeSettings))
+			l.updateDerivedProblems(now, l.nodeSettings.Mirrors)
 		}
 		l.measureProgress(now, l.getTarget())
 	}

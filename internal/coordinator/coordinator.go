@@ -7,7 +7,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -73,7 +72,6 @@ var (
 // transport.RefusedError if the stored node contradicts options, or a ConfigurationError.
 func Run(ctx context.Context, options Options) error {
 	options.FS = cmp.Or[vfs.FS](options.FS, vfs.OS{})
-	options.RunID = cmp.Or(options.RunID, rand.Text())
 	err := runServer(ctx, options)
 	if migration.IsRefusal(err) {
 		return &FlagError{newRefusal("%v", err)}

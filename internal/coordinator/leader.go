@@ -46,14 +46,12 @@ type leader struct {
 	network  *networkMonitor // nil without a trusted network
 	finder   *passphraseFinder
 
-	// nodeSettings is the record's settings with what this coordinator's configuration adds.
-	nodeSettings protocol.NodeSettings
-	// unsavedSettings is a copy of nodeSettings while the record should have it and does not.
-	unsavedSettings *protocol.NodeSettings
-	unsavedAnchors  []chain.Anchor
-	tip             tipView
-	trust           networkTrust
-	absences        absenceSet
+	// nodeSettings is the record's settings, with estimated replicas if it has none.
+	nodeSettings   protocol.NodeSettings
+	unsavedAnchors []chain.Anchor
+	tip            tipView
+	trust          networkTrust
+	absences       absenceSet
 	// reported may be given to clients while isReportable is true. reportable is closed meanwhile.
 	reported     chain.Watermark
 	isReportable bool
@@ -78,6 +76,10 @@ func newLeader(ctx context.Context, s *server, term *consensus.Term) (*leader, e
 	if err != nil {
 		return nil, err
 	}
+	if err := s.seedSettings(ctx, term, record); err != nil {
+		return nil, err
+	}
+	record = s.getRecord()
 	l := &leader{
 		server: s, term: term, termContext: ctx, wakeCommits: wait.NewSignal(), isFirstOfProcess: !s.hasLed,
 		isNewNode: record.Identity == protocol.Identity{}, reportable: make(chan struct{}), working: make(chan struct{}),
@@ -231,12 +233,11 @@ func (l *leader) updateWorking(now time.Time) {
 	}
 }
 
-// updateNodeSettings adds this coordinator's configuration to the node's settings, and follows a change of the network.
+// updateNodeSettings adopts the record's settings, and follows a change of the network.
 func (l *leader) updateNodeSettings() (err error) {
-	if stored := &l.record.Settings; stored.Revision == 0 || stored.Revision != l.nodeSettings.Revision {
-		if err := l.mergeConfiguration(); err != nil {
-			return err
-		}
+	l.nodeSettings = l.record.Settings
+	if !l.areSettingsCommitted() {
+		l.nodeSettings.Replicas = l.estimateReplicas()
 	}
 	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)
 	if l.network != nil && !slices.Equal(l.network.urls, l.nodeSettings.NetworkURLs) {
@@ -250,32 +251,13 @@ func (l *leader) updateNodeSettings() (err error) {
 	return err
 }
 
-// mergeConfiguration derives nodeSettings and unsavedSettings from the record.
-func (l *leader) mergeConfiguration() error {
-	stored := l.record.Settings
-	l.nodeSettings = mergeSettings(l.restoreFlaggedSources(stored), l.options, countActiveStores(l.record))
-	l.unsavedSettings = nil
-	// A node with ledgers and no settings takes its replicas from the inventories, since a lower configured count would delete copies.
-	if ledger := l.record.Watermark.Ledger; stored.Revision == 0 && ledger > 0 && !l.options.ReplacesSettings {
-		l.nodeSettings.Replicas = max(l.nodeSettings.Replicas, l.prefix.table.EstimateReplicas(ledger))
-		if l.prefix.table.HasUnknownStore() {
-			return nil
-		}
-	}
-	if haveEqualValues(l.nodeSettings, stored) {
-		return nil
-	}
-	if err := checkSettingsSize(&l.nodeSettings, &stored); err != nil {
-		return &FlagError{newRefusal("with the configured sources, %v; configure fewer or shorter URLs", err)}
-	}
-	l.unsavedSettings = new(l.nodeSettings)
-	return nil
+// estimateReplicas is for a migrated node without that setting. It counts the copies, since a lower configured count would delete some.
+func (l *leader) estimateReplicas() int {
+	return max(cmp.Or(l.options.Replicas, getDefaultReplicas(l.record)), l.prefix.table.EstimateReplicas(l.record.Watermark.Ledger))
 }
 
 // areSettingsCommitted is false while the node may have more replicas than this leader knows.
-func (l *leader) areSettingsCommitted() bool {
-	return l.record.Settings.Revision > 0 && l.unsavedSettings == nil
-}
+func (l *leader) areSettingsCommitted() bool { return l.record.Settings.Replicas > 0 }
 
 // updateTip passes the latest view of the network to the scheduler.
 func (l *leader) updateTip(now time.Time) error {
@@ -382,7 +364,8 @@ func (l *leader) updateSettings() {
 	}
 	node := &l.nodeSettings
 	settings := &protocol.Settings{
-		Identity: l.identity, Replicas: node.Replicas, Mirrors: l.selectMirrors(listMirrors(node)), MetaSources: listMetaSources(node), NetworkURLs: node.NetworkURLs,
+		Identity: l.identity, Replicas: node.Replicas, NetworkURLs: node.NetworkURLs,
+		Mirrors: l.selectMirrors(slices.Clone(node.Mirrors)), MetaSources: slices.Clone(node.MetaSources),
 		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough, RemoteLevel: l.options.getRemoteLevel(),
 	}
 	fetcherCount := max(1, len(l.workers.sessions))

@@ -36,7 +36,7 @@ type networkTrust struct {
 // if an endpoint that may have supplied them was removed, or if they were contradicted, and those above a
 // withdrawn tip. Header walks extend anchors, so their ledger decides and not their origin.
 func (l *leader) selectValidAnchors(ctx context.Context, saved []replication.AnchorBatch) (valid [][]chain.Anchor, _ error) {
-	urls := mergeSettings(l.record.Settings, l.options, countActiveStores(l.record)).NetworkURLs
+	urls := l.record.Settings.NetworkURLs
 	l.trust = networkTrust{urls: urls, followsReset: l.restart.resetsAnchors}
 	previous := l.record.Anchors
 	isEndpointRemoved := slices.ContainsFunc(previous.NetworkURLs, func(url string) bool { return !slices.Contains(urls, url) })
@@ -74,13 +74,13 @@ func (l *leader) selectValidAnchors(ctx context.Context, saved []replication.Anc
 // checkTrust returns an error that ends the leadership if its anchors must be revoked, or contradict this process's own configuration.
 func (l *leader) checkTrust(now time.Time) error {
 	urls := l.nodeSettings.NetworkURLs
-	if !slices.Equal(urls, l.trust.urls) && l.isReportable && slices.Equal(urls, l.record.Settings.NetworkURLs) {
+	if !slices.Equal(urls, l.trust.urls) && l.isReportable {
 		return errNetworkChanged
 	}
 	switch conflict := l.workers.anchorConflict; {
 	case conflict == nil:
 		return l.checkTipWithdrawal()
-	case len(urls)+len(l.trust.urls) == 0, l.options.ReplacesSettings && l.trust.followsReset:
+	case len(urls)+len(l.trust.urls) == 0, l.options.isRunBySync() && l.trust.followsReset:
 		return newRefusal("%v", conflict) // Otherwise only a running leader can correct the stored endpoints.
 	case !l.trust.followsReset || now.Sub(l.startTime) > anchorResetInterval:
 		l.restart.resetsAnchors = true

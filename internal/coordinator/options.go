@@ -23,7 +23,7 @@ const (
 )
 
 // Options configures one coordinator. The values that protocol.NodeSettings holds create a new
-// node. For an existing one they only add mirrors and network endpoints, unless ReplacesSettings is set.
+// node. An existing one keeps the settings in its record, unless they precede MinSettingsRevision.
 type Options struct {
 	// NodeID is node_id.
 	NodeID string
@@ -70,10 +70,8 @@ type Options struct {
 	PublishGrace time.Duration
 	// StoreTimeout is how long a store may be away before its segments are replaced. With 0 it depends on their size.
 	StoreTimeout time.Duration
-	// ReplacesSettings makes the sources and each value other than zero replace the node's settings.
-	ReplacesSettings bool
-	// RunID is equal for the coordinators of one run of sync, and across their restarts. The default is random.
-	RunID string
+	// MinSettingsRevision makes the configuration replace settings of a lower revision. sync sets it, to apply its flags once.
+	MinSettingsRevision uint64
 }
 
 // ConfigurationError reports that the node cannot start without a change of its configuration.
@@ -93,6 +91,17 @@ func (o *Options) getRemoteLevel() int {
 		return 0
 	}
 	return cmp.Or(o.RemoteLevel, defaultRemoteLevel)
+}
+
+// isRunBySync reports whether the operator changes the settings by a restart with other flags.
+func (o *Options) isRunBySync() bool { return o.MinSettingsRevision > 0 }
+
+// getSettings returns the configured settings, without defaults.
+func (o *Options) getSettings() *protocol.NodeSettings {
+	return &protocol.NodeSettings{
+		Replicas: o.Replicas, TransientTimeout: o.TransientTimeout, PublishGrace: o.PublishGrace, StoreTimeout: o.StoreTimeout,
+		NetworkURLs: o.NetworkURLs, Mirrors: o.Mirrors, MetaSources: o.MetaSources,
+	}
 }
 
 // listOtherCoordinators returns the addresses of the other coordinators.

@@ -126,7 +126,7 @@ func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.No
 		}
 	}
 	search.party = protocol.PartyMirror
-	if search.err = f.survey.pool.Configure(mirror.Config{Mirrors: listMirrors(settings), TransientTimeout: settings.TransientTimeout}); search.err != nil {
+	if search.err = f.survey.pool.Configure(mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout}); search.err != nil {
 		return
 	}
 	var proof *passphraseProof

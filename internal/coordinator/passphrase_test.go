@@ -25,7 +25,7 @@ func newTestFinder(t testing.TB, source *generatortest.Chain, handler http.Handl
 	survey, err := newSurveyor(options)
 	requireNoError(t, err)
 	t.Cleanup(survey.pool.Close)
-	return &passphraseFinder{survey: survey, settings: mergeSettings(protocol.NodeSettings{}, options, 1), prover: newPassphraseProver(survey)}
+	return &passphraseFinder{survey: survey, settings: buildSeededSettings(new(protocol.Record), &options), prover: newPassphraseProver(survey)}
 }
 
 func TestPassphraseIsProvenByAnAnchoredLedger(t *testing.T) {

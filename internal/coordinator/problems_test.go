@@ -90,8 +90,7 @@ func TestUnhealthyEndpointWithAChangingMessageIsNotResolved(t *testing.T) {
 		}
 		setReason("initial reason")
 		endpoint.latest.Store(63)
-		node.options.NetworkURLs = []string{node.startServer(endpoint.ServeHTTP)}
-		node.restartEmpty()
+		node.setNetwork(node.startServer(endpoint.ServeHTTP))
 		node.requireUnresolvedError(protocol.PartyTrust, setReason)
 	})
 }

@@ -101,15 +101,15 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 // isCompetingForInput reports whether chunks need only the files that measureInput sizes, and share the mirrors'
 // bandwidth. A configured cap gives each worker its own part of that.
 func (l *leader) isCompetingForInput() bool {
-	return engine.ComputesState(l.identity.Engine) && len(listMetaSources(&l.nodeSettings)) == 0 &&
-		!slices.ContainsFunc(listMirrors(&l.nodeSettings), func(config protocol.MirrorConfig) bool { return config.MaxMbitPerSecond > 0 })
+	return engine.ComputesState(l.identity.Engine) && len(l.nodeSettings.MetaSources) == 0 &&
+		!slices.ContainsFunc(l.nodeSettings.Mirrors, func(config protocol.MirrorConfig) bool { return config.MaxMbitPerSecond > 0 })
 }
 
 func (l *leader) takeMeasurement(now time.Time, target chain.Sequence) *measurement {
 	current := &measurement{
 		time: now, estimate: l.progress.inputEstimate.Load(), ledgers: float64(l.progress.LedgersCommitted), chunkStarts: map[chain.Sequence]bool{},
 		inventoryCount: l.stores.inventoryCount, mirrorBytes: l.mirrorUse.sumBytes() + l.workers.clonedBytes,
-		hasWork: l.condition.hasWork, isOutage: l.findMirrorOutage(now, listMirrors(&l.nodeSettings)) != nil,
+		hasWork: l.condition.hasWork, isOutage: l.findMirrorOutage(now, l.nodeSettings.Mirrors) != nil,
 	}
 	estimate := *cmp.Or(current.estimate, &l.workers.estimate)
 	current.remaining = backlog{Backlog: l.workers.scheduler.MeasureBacklog(now, estimate, target), computeShare: l.limit.getComputeShare()}

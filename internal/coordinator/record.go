@@ -25,8 +25,8 @@ const (
 // segments: a later leader could otherwise stitch other meta. The second follows once the stores can serve it.
 type proposal struct {
 	identity *protocol.Identity
-	// settings replaces the settings of the same revision.
-	settings *protocol.NodeSettings
+	// replicaCount completes settings that have none.
+	replicaCount int
 	// stitched comes with tail.
 	stitched  *chain.Watermark
 	tail      protocol.Tail
@@ -39,7 +39,10 @@ type proposal struct {
 
 // buildProposal returns nil if the record is up to date.
 func (l *leader) buildProposal() *proposal {
-	p := &proposal{settings: l.unsavedSettings, watermark: l.stores.findPreparedWatermark()}
+	p := &proposal{watermark: l.stores.findPreparedWatermark()}
+	if !l.areSettingsCommitted() && !l.prefix.table.HasUnknownStore() {
+		p.replicaCount = l.estimateReplicas()
+	}
 	p.drainedStores, p.resumedStores = l.stores.planRemovals()
 	if l.isWorking && l.isIdentityFound() && !l.hasIdentity() {
 		p.identity = new(l.identity)
@@ -48,7 +51,7 @@ func (l *leader) buildProposal() *proposal {
 		p.stitched = &floor
 		p.tail = buildTail(l.prefix.stitcher, floor.Ledger)
 	}
-	if p.identity == nil && p.settings == nil && p.stitched == nil && p.watermark == nil && len(p.drainedStores)+len(p.resumedStores) == 0 {
+	if p.identity == nil && p.replicaCount == 0 && p.stitched == nil && p.watermark == nil && len(p.drainedStores)+len(p.resumedStores) == 0 {
 		return nil
 	}
 	return p
@@ -59,8 +62,9 @@ func (p *proposal) applyTo(record *protocol.Record) error {
 	if p.identity != nil && record.Identity == (protocol.Identity{}) {
 		record.Identity = *p.identity
 	}
-	if p.settings != nil {
-		replaceSettings(record, *p.settings)
+	if p.replicaCount > 0 && record.Settings.Replicas == 0 {
+		record.Settings.Replicas = p.replicaCount
+		record.Settings.Revision++
 	}
 	if p.stitched != nil && p.stitched.Ledger > record.Stitched.Ledger {
 		record.Stitched = *p.stitched

@@ -116,7 +116,7 @@ func (l *leader) updateSegmentSize(now time.Time) {
 		return
 	}
 	isSizeGiven := cmp.Or(l.restart.storedSegmentSize, l.options.SourceSegmentSize) != 0
-	if isSizeGiven || !isRestoreWithoutMirror(listMirrors(&l.nodeSettings)) || len(l.options.CloneSources) == 0 {
+	if isSizeGiven || !isRestoreWithoutMirror(l.nodeSettings.Mirrors) || len(l.options.CloneSources) == 0 {
 		l.acceptSegmentSize()
 		return
 	}

@@ -3,11 +3,14 @@ package coordinator
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 
+	"ledgersync/internal/consensus"
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -17,29 +20,72 @@ import (
 // maxSettingsBytes leaves a third of the record for the stores and the tail.
 const maxSettingsBytes = 32 << 10
 
-// mergeSettings returns stored with what options may change. A configuration fills the values that the node
-// lacks and adds sources. It changes and removes nothing, so a coordinator that lacks a key does no harm.
-func mergeSettings(stored protocol.NodeSettings, options Options, memberCount int) protocol.NodeSettings {
-	merged := stored
-	if options.ReplacesSettings || stored.Revision == 0 {
-		applyValues(&merged, options.getValues())
-		merged.Mirrors, merged.NetworkURLs, merged.RemovedNetworkURLs = options.Mirrors, options.NetworkURLs, nil
-		merged.MetaSources = nil
+// seedSettings commits the configuration as the settings of a new node, or of one whose settings precede
+// Options.MinSettingsRevision. A node without an identity counts as new until a command changes
+// its settings, so that a correction of the configuration can end a failed first start.
+func (s *server) seedSettings(ctx context.Context, term *consensus.Term, record *protocol.Record) error {
+	stored := record.Settings
+	isNew := stored.Revision == 0 || stored.Revision == 1 && record.Identity == protocol.Identity{}
+	if !isNew && stored.Revision >= s.options.MinSettingsRevision {
+		for _, difference := range listDifferences(&stored, &s.options) {
+			slog.Warn("the node keeps its settings until 'ledgersync settings apply'", "difference", difference)
+		}
+		return nil
 	}
-	merged.MetaSources = mergeMetaSources(merged.MetaSources, options.MetaSources)
-	merged.Replicas = cmp.Or(merged.Replicas, min(2, max(1, memberCount)))
-	merged.TransientTimeout, merged.PublishGrace = cmp.Or(merged.TransientTimeout, DefaultTransientTimeout), cmp.Or(merged.PublishGrace, DefaultPublishGrace)
-	for _, config := range options.Mirrors {
-		if findMirror(merged.Mirrors, config.URL) < 0 {
-			merged.Mirrors = append(slices.Clone(merged.Mirrors), config)
+	seeded := buildSeededSettings(record, &s.options)
+	if err := checkSettingsSize(&seeded, &stored); err != nil {
+		return &FlagError{newRefusal("with the configured sources, %v; configure fewer or shorter URLs", err)}
+	}
+	_, err := term.Update(ctx, func(record *protocol.Record) error {
+		if record.Settings.Revision == stored.Revision {
+			record.Settings = seeded
+		}
+		return nil
+	})
+	return err
+}
+
+// buildSeededSettings returns the configured settings, with the mirrors that commands have added to those of record.
+func buildSeededSettings(record *protocol.Record, options *Options) protocol.NodeSettings {
+	stored := &record.Settings
+	seeded := applyConfiguration(*stored, options.getSettings())
+	seeded.Revision = max(1, options.MinSettingsRevision)
+	for _, config := range stored.Mirrors {
+		if config.IsAdded && findMirror(seeded.Mirrors, config.URL) < 0 {
+			seeded.Mirrors = append(slices.Clip(seeded.Mirrors), config)
 		}
 	}
-	for _, url := range options.NetworkURLs {
-		if !slices.Contains(merged.NetworkURLs, url) && !slices.Contains(merged.RemovedNetworkURLs, url) {
-			merged.NetworkURLs = append(slices.Clone(merged.NetworkURLs), url)
+	// A migrated record may have ledgers and only the effects of the mirror commands. The leader then estimates its replicas.
+	if stored.Revision == 0 && !options.isRunBySync() {
+		for _, name := range stored.LastRemovals {
+			seeded.Mirrors = withoutMirror(seeded.Mirrors, name)
+		}
+		for _, config := range stored.Mirrors {
+			seeded.Mirrors = append(withoutMirror(seeded.Mirrors, config.URL), config)
+		}
+		if record.Watermark.Ledger > 0 {
+			seeded.Replicas = 0
+			return seeded
 		}
 	}
-	return merged
+	seeded.Replicas = cmp.Or(seeded.Replicas, getDefaultReplicas(record))
+	return seeded
+}
+
+func getDefaultReplicas(record *protocol.Record) int {
+	return min(2, max(1, countActiveStores(record)))
+}
+
+// applyConfiguration returns settings with the sources of configured, and with each of its values other than zero.
+func applyConfiguration(settings protocol.NodeSettings, configured *protocol.NodeSettings) protocol.NodeSettings {
+	applyValues(&settings, getValues(configured))
+	settings.TransientTimeout = cmp.Or(settings.TransientTimeout, DefaultTransientTimeout)
+	settings.PublishGrace = cmp.Or(settings.PublishGrace, DefaultPublishGrace)
+	settings.Mirrors = configured.Mirrors
+	settings.MetaSources = configured.MetaSources
+	settings.NetworkURLs = configured.NetworkURLs
+	settings.LastRemovals = nil
+	return settings
 }
 
 // haveEqualValues compares two settings as the record stores them, apart from their revisions.
@@ -50,19 +96,11 @@ func haveEqualValues(a, b protocol.NodeSettings) bool {
 	return bytes.Equal(encodedA, encodedB)
 }
 
-// restoreFlaggedSources undoes, with ReplacesSettings, what commands removed or changed before this run started, since its flags list the sources.
-func (l *leader) restoreFlaggedSources(settings protocol.NodeSettings) protocol.NodeSettings {
-	if l.options.ReplacesSettings && settings.RunID != l.options.RunID {
-		settings.RunID, settings.RemovedMirrors = l.options.RunID, nil
-		for _, config := range l.options.Mirrors {
-			settings.SetMirrors = withoutMirror(settings.SetMirrors, config.URL)
-		}
+func getValues(settings *protocol.NodeSettings) protocol.SettingsChange {
+	return protocol.SettingsChange{
+		Replicas: settings.Replicas, TransientTimeout: settings.TransientTimeout, PublishGrace: settings.PublishGrace,
+		StoreTimeout: settings.StoreTimeout, NetworkURLs: settings.NetworkURLs,
 	}
-	return settings
-}
-
-func (o *Options) getValues() protocol.SettingsChange {
-	return protocol.SettingsChange{Replicas: o.Replicas, TransientTimeout: o.TransientTimeout, PublishGrace: o.PublishGrace, StoreTimeout: o.StoreTimeout}
 }
 
 func applyValues(settings *protocol.NodeSettings, change protocol.SettingsChange) {
@@ -72,44 +110,22 @@ func applyValues(settings *protocol.NodeSettings, change protocol.SettingsChange
 	settings.StoreTimeout = cmp.Or(change.StoreTimeout, settings.StoreTimeout)
 }
 
-// listIgnoredKeys describes each value of options that differs from the node's and so has no effect.
-func listIgnoredKeys(settings *protocol.NodeSettings, options *Options) (messages []string) {
-	compare := func(key string, isSet bool, configured, actual any) {
-		if isSet && configured != actual {
-			messages = append(messages, fmt.Sprintf("%s is %v in the configuration of %s, but the node keeps %v; correct the configuration, or run 'ledgersync settings set %[1]s=%[2]v'",
-				key, configured, options.Name, actual))
-		}
-	}
-	compare("replicas", options.Replicas != 0, options.Replicas, settings.Replicas)
-	compare("transient_timeout", options.TransientTimeout != 0, options.TransientTimeout, settings.TransientTimeout)
-	compare("publish_grace", options.PublishGrace != 0, options.PublishGrace, settings.PublishGrace)
-	compare("store_timeout", options.StoreTimeout != 0, options.StoreTimeout, settings.StoreTimeout)
-	used := listMirrors(settings)
-	for _, config := range options.Mirrors {
-		// An entry that is unchanged since the node stored it may have been overridden on purpose.
-		if index := findMirror(used, config.URL); index >= 0 && used[index] != config && !slices.Contains(settings.Mirrors, config) {
-			messages = append(messages, fmt.Sprintf("mirror %s has other caps or credentials in the configuration of %s than in the node; to change them, run 'ledgersync mirror add'", getMirrorName(config.URL), options.Name))
-		}
-	}
-	if len(options.MetaSources) > 0 && len(listMetaSources(settings)) == 0 {
-		messages = append(messages, fmt.Sprintf("every meta source in the configuration of %s was removed; correct the configuration, or run 'ledgersync mirror add --no-check URL' to use one again", options.Name))
-	}
-	return messages
-}
-
-// changeSettings returns settings after the change of request. storeCount is the number of stores that can hold a replica.
-func changeSettings(settings protocol.NodeSettings, request *protocol.AdminRequest, storeCount int) (_ protocol.NodeSettings, err error) {
+// changeSettings returns settings after the change of request. configured supplies the full URL of
+// a source that request restores by its name. storeCount is the number of stores that can hold a replica.
+func changeSettings(
+	settings protocol.NodeSettings, configured *protocol.NodeSettings, request *protocol.AdminRequest, storeCount int,
+) (_ protocol.NodeSettings, err error) {
 	previous := settings
 	switch {
-	case request.SetMirror != nil && restoreMetaSource(&settings, request.SetMirror.URL):
-		err = checkRestoredMetaSource(&settings, *request.SetMirror)
 	case request.SetMirror != nil:
-		err = setMirror(&settings, *request.SetMirror, request.IsUnchecked)
-	case request.RemoveMirror != "" && findMirror(listMirrors(&settings), request.RemoveMirror) < 0 && removeMetaSource(&settings, request.RemoveMirror):
+		err = setSource(&settings, configured, *request.SetMirror, request.IsUnchecked)
 	case request.RemoveMirror != "":
-		err = removeMirror(&settings, request.RemoveMirror) // This also removes a meta source with the same URL.
+		err = removeSource(&settings, configured, request.RemoveMirror)
 	case request.ChangeSettings != nil:
 		err = applyChange(&settings, *request.ChangeSettings, storeCount)
+	case request.ApplySettings != nil:
+		err = applyChange(&settings, getValues(request.ApplySettings), storeCount)
+		settings = applyConfiguration(settings, request.ApplySettings)
 	}
 	return settings, cmp.Or(err, checkSettingsSize(&settings, &previous))
 }
@@ -118,7 +134,7 @@ func changeSettings(settings protocol.NodeSettings, request *protocol.AdminReque
 // previous. An earlier release stored larger settings, which can still be used and reduced.
 func checkSettingsSize(settings, previous *protocol.NodeSettings) error {
 	measureSources := func(s *protocol.NodeSettings) int {
-		encoded, _ := json.Marshal(slices.Concat(s.Mirrors, s.SetMirrors, s.MetaSources))
+		encoded, _ := json.Marshal(slices.Concat(s.Mirrors, s.MetaSources))
 		return len(encoded) + len(strings.Join(s.NetworkURLs, ""))
 	}
 	if encoded, _ := json.Marshal(settings); len(encoded) > maxSettingsBytes && measureSources(settings) > measureSources(previous) {
@@ -144,21 +160,8 @@ func applyChange(settings *protocol.NodeSettings, change protocol.SettingsChange
 	} else if !change.RemoveNetwork {
 		return nil
 	}
-	settings.RemovedNetworkURLs = slices.DeleteFunc(slices.Concat(settings.RemovedNetworkURLs, settings.NetworkURLs), func(url string) bool { return slices.Contains(change.NetworkURLs, url) })
 	settings.NetworkURLs = change.NetworkURLs
 	return nil
-}
-
-// listMirrors returns the configured mirrors with the changes made by commands.
-func listMirrors(settings *protocol.NodeSettings) []protocol.MirrorConfig {
-	mirrors := slices.Clone(settings.Mirrors)
-	for _, url := range settings.RemovedMirrors {
-		mirrors = withoutMirror(mirrors, url)
-	}
-	for _, changed := range settings.SetMirrors {
-		mirrors = append(withoutMirror(mirrors, changed.URL), changed)
-	}
-	return mirrors
 }
 
 // findMirror returns the index of url in mirrors, whatever its credentials, or -1.
@@ -179,13 +182,23 @@ func getMirrorName(url string) string {
 	return name
 }
 
-func setMirror(settings *protocol.NodeSettings, config protocol.MirrorConfig, isUnchecked bool) error {
+// setSource adds or changes a mirror, or restores the configured meta source that config names.
+func setSource(settings, configured *protocol.NodeSettings, config protocol.MirrorConfig, isUnchecked bool) error {
+	known := slices.Concat(settings.Mirrors, configured.Mirrors)
+	index := findMirror(known, config.URL)
+	if metaSources := slices.Concat(settings.MetaSources, configured.MetaSources); findMirror(metaSources, config.URL) >= 0 {
+		source := metaSources[findMirror(metaSources, config.URL)]
+		if findMirror(settings.MetaSources, config.URL) < 0 {
+			settings.MetaSources = append(slices.Clip(settings.MetaSources), source)
+		}
+		if index < 0 {
+			return checkRestoredMetaSource(source, config)
+		}
+	}
 	name, err := mirror.NormalizeURL(config.URL)
 	if err != nil {
 		return err
 	}
-	known := slices.Concat(listMirrors(settings), settings.Mirrors)
-	index := findMirror(known, name)
 	if index >= 0 && mirror.IsName(config.URL) {
 		if config.IsCloneSource = known[index].IsCloneSource; isUnchecked || mirror.IsCapChange(config) {
 			config.URL = known[index].URL
@@ -197,35 +210,35 @@ func setMirror(settings *protocol.NodeSettings, config protocol.MirrorConfig, is
 		}
 		config.URL, config.IsCloneSource = known[index].URL, known[index].IsCloneSource
 	}
-	settings.SetMirrors = append(withoutMirror(settings.SetMirrors, name), config)
-	settings.RemovedMirrors = withoutName(settings.RemovedMirrors, name)
+	config.IsAdded = true
+	settings.Mirrors = append(withoutMirror(settings.Mirrors, name), config)
 	return nil
 }
 
-func removeMirror(settings *protocol.NodeSettings, url string) error {
+// removeSource removes the mirror and the meta source with url, which may be the name in status.
+func removeSource(settings, configured *protocol.NodeSettings, url string) error {
 	name, err := mirror.NormalizeURL(url)
 	if err != nil {
 		return err
 	}
-	mirrors := listMirrors(settings)
-	switch remaining := withoutMirror(mirrors, name); {
-	case len(remaining) == len(mirrors) && len(withoutName(settings.RemovedMirrors, name)) == len(settings.RemovedMirrors):
+	known := slices.Concat(settings.Mirrors, settings.MetaSources, configured.Mirrors, configured.MetaSources)
+	if findMirror(known, name) < 0 && !slices.Contains(settings.LastRemovals, name) {
 		return fmt.Errorf("%s is not a mirror of this node", name)
-	case len(remaining) == 0:
+	}
+	remaining := withoutMirror(settings.Mirrors, name)
+	if len(remaining) == 0 {
 		return fmt.Errorf("%s is the only mirror; add another first", name)
-	case slices.ContainsFunc(mirrors, isArchive) && !slices.ContainsFunc(remaining, isArchive):
+	}
+	if slices.ContainsFunc(settings.Mirrors, isArchive) && !slices.ContainsFunc(remaining, isArchive) {
 		return fmt.Errorf("%s is the only mirror, since a backup has no transactions files; add another first", name)
 	}
-	settings.SetMirrors = withoutMirror(settings.SetMirrors, name)
-	settings.RemovedMirrors = append(withoutName(settings.RemovedMirrors, name), name)
+	settings.Mirrors = remaining
+	settings.MetaSources = withoutMirror(settings.MetaSources, name)
+	settings.LastRemovals = []string{name}
 	return nil
 }
 
 // isArchive reports false for a backup, which is a clone source that is not the query URL of a node.
 func isArchive(config protocol.MirrorConfig) bool {
 	return !config.IsCloneSource || strings.HasPrefix(getMirrorName(config.URL), "http")
-}
-
-func withoutName(names []string, name string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return getMirrorName(other) == name })
 }

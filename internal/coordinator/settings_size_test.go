@@ -17,7 +17,7 @@ func listSignedMirrors(count int) (mirrors []protocol.MirrorConfig) {
 
 func TestMirrorIsRemovedFromOversizedSettings(t *testing.T) {
 	settings := protocol.NodeSettings{Mirrors: listSignedMirrors(20)}
-	_, err := changeSettings(settings, &protocol.AdminRequest{RemoveMirror: settings.Mirrors[0].URL}, 1)
+	_, err := changeTestSettings(settings, &protocol.AdminRequest{RemoveMirror: settings.Mirrors[0].URL}, 1)
 	requireNoError(t, err)
 }
 
@@ -26,6 +26,8 @@ func TestConfigurationThatOverflowsTheRecordIsRefused(t *testing.T) {
 		n, _ := newTestNode(t, 1)
 		mirrors := n.options.Mirrors
 		n.options.Mirrors = listSignedMirrors(40)
+		requireErrorText(t, n.administer(protocol.AdminRequest{ApplySettings: n.options.getSettings()}), "and the limit is")
+		n.options.MinSettingsRevision = 100
 		n.restart()
 		requireRefusal(t, n.done, n.stop, "and the limit is")
 		n.options.Mirrors = mirrors

@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,30 +47,58 @@ func TestSettingsOutlastAConfigurationAndTheCoordinatorsDisk(t *testing.T) {
 	})
 }
 
-func TestConfigurationOnlyAddsSources(t *testing.T) {
-	first, second := protocol.MirrorConfig{URL: "https://a.example"}, protocol.MirrorConfig{URL: "https://b.example"}
-	stored := protocol.NodeSettings{
-		Revision:         2,
-		Replicas:         3,
-		TransientTimeout: 1,
-		PublishGrace:     2,
-		StoreTimeout:     3,
-		Mirrors: []protocol.MirrorConfig{
-			first,
-		},
-		NetworkURLs:        []string{"https://rpc.example"},
-		RemovedNetworkURLs: []string{"https://old.example"},
-	}
-	options := Options{Replicas: 1, StoreTimeout: 4, Mirrors: []protocol.MirrorConfig{second}, NetworkURLs: stored.RemovedNetworkURLs}
-	expected := stored
-	expected.Mirrors = []protocol.MirrorConfig{first, second}
-	if actual := mergeSettings(stored, options, 3); !reflect.DeepEqual(actual, expected) {
+func TestChangedConfigurationIsListedUntilItIsApplied(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 3)
+		n.changeSettings(protocol.SettingsChange{Replicas: 3})
+		first := n.options.Mirrors[0].URL
+		url, _ := n.startTipServer(testIdentity.Passphrase, newTrueAnchor(575))
+		n.options.Mirrors = []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}}
+		n.options.MetaSources = []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}}
+		n.options.NetworkURLs = []string{url + "/v1/SecretKey1234567890?key=secret"}
+		n.options.StoreTimeout = time.Hour
+		n.restart()
+		status := n.requireWatermark(0)
+		if len(status.Mirrors) != 1 || status.Mirrors[0].URL != first || status.Following || status.Settings.StoreTimeoutSeconds != 0 {
+			t.Fatalf("expected the settings of the new node, actual %+v", status)
+		}
+		differences := strings.Join(status.SettingsDifferences, "\n")
+		for _, expected := range []string{"store_timeout is 1h", "the node has mirror " + first, "\nmirror ", "\nmeta_source ", "\nnetwork "} {
+			if !strings.Contains(differences, expected) || strings.Contains(strings.ToLower(differences), "secret") {
+				t.Errorf("expected a difference with %q and no credentials, actual %q", expected, differences)
+			}
+		}
+		requireNoError(t, n.administer(protocol.AdminRequest{ApplySettings: n.options.getSettings()}))
+		n.waitForTarget(575)
+		status = n.requireWatermark(0)
+		if len(status.SettingsDifferences) > 0 || len(status.Mirrors) != 2 || status.Replicas != 3 || status.Settings.StoreTimeoutSeconds != 3600 {
+			t.Fatalf("expected the configured settings and 3 replicas, actual %+v", status)
+		}
+	})
+}
+
+func TestCorrectedConfigurationReplacesThatOfANodeWithoutAnIdentity(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		n.options.Passphrase = ""
+		n.replaceWithNewNode(stores...)
+		if identity := n.requireWatermark(0).Identity; identity.Passphrase != "" {
+			t.Fatalf("expected no passphrase from an empty mirror, actual %+v", identity)
+		}
+		url, _ := n.startTipServer(testIdentity.Passphrase, newTrueAnchor(575))
+		n.options.NetworkURLs = []string{url}
+		n.restart()
+		n.waitForStatus("the passphrase is known", func(status *protocol.Status) bool { return status.Identity == testIdentity })
+	})
+}
+
+func TestMirrorCommandsOfARecordWithoutSettingsApplyToTheConfiguration(t *testing.T) {
+	kept, removed := protocol.MirrorConfig{URL: "https://a.example"}, protocol.MirrorConfig{URL: "https://b.example"}
+	added := protocol.MirrorConfig{URL: "https://c.example", IsAdded: true}
+	record := &protocol.Record{Settings: protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{added}, LastRemovals: []string{removed.URL}}}
+	actual := buildSeededSettings(record, &Options{Mirrors: []protocol.MirrorConfig{kept, removed}}).Mirrors
+	if expected := []protocol.MirrorConfig{kept, added}; !slices.Equal(expected, actual) {
 		t.Errorf("expected %+v, actual %+v", expected, actual)
-	}
-	options.ReplacesSettings = true
-	expected.Replicas, expected.StoreTimeout, expected.Mirrors, expected.NetworkURLs, expected.RemovedNetworkURLs = 1, 4, options.Mirrors, options.NetworkURLs, nil
-	if actual := mergeSettings(stored, options, 3); !reflect.DeepEqual(actual, expected) {
-		t.Errorf("with ReplacesSettings: expected %+v, actual %+v", expected, actual)
 	}
 }
 

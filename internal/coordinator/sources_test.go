@@ -10,10 +10,10 @@ import (
 func TestFlagsRestoreARemovedSourceAtTheNextStart(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, _ := newTestNode(t, 1)
-		n.options.ReplacesSettings = true
 		n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: "file://" + t.TempDir()})
 		n.options.MetaSources = []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}}
 		for range 2 {
+			n.options.MinSettingsRevision += 100
 			n.restart()
 			if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 3 {
 				t.Fatalf("after a start: expected 3 sources, actual %+v", mirrors)
@@ -30,14 +30,14 @@ func TestFlagsRestoreARemovedSourceAtTheNextStart(t *testing.T) {
 func TestAddingARemovedMetaSourceRestoresIt(t *testing.T) {
 	lake := protocol.MirrorConfig{URL: "https://lake.example"}
 	options := Options{Mirrors: []protocol.MirrorConfig{{URL: "https://archive.example"}}, MetaSources: []protocol.MirrorConfig{lake}}
-	settings, err := changeSettings(mergeSettings(protocol.NodeSettings{}, options, 1), &protocol.AdminRequest{RemoveMirror: lake.URL}, 1)
+	settings, err := changeTestSettings(buildSeededSettings(new(protocol.Record), &options), &protocol.AdminRequest{RemoveMirror: lake.URL}, 1)
 	requireNoError(t, err)
 	if messages := listIgnoredKeys(&settings, &options); len(messages) != 1 {
 		t.Errorf("expected a message about the removed source, actual %q", messages)
 	}
-	settings, err = changeSettings(settings, &protocol.AdminRequest{SetMirror: &lake}, 1)
+	settings, err = changeSettings(settings, options.getSettings(), &protocol.AdminRequest{SetMirror: &lake}, 1)
 	requireNoError(t, err)
-	if len(listMetaSources(&settings)) != 1 || len(listMirrors(&settings)) != 1 {
+	if len(settings.MetaSources) != 1 || len(settings.Mirrors) != 1 {
 		t.Errorf("expected one mirror and one meta source, actual %+v", settings)
 	}
 }
@@ -60,7 +60,7 @@ func TestPredictedHaltEndsWhenTheWatermarkPassesIt(t *testing.T) {
 func TestRestartWithinARunKeepsTheMirrorCommands(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, _ := newTestNode(t, 1)
-		n.options.ReplacesSettings, n.options.RunID = true, "run"
+		n.options.MinSettingsRevision = 100
 		n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: "file://" + t.TempDir()})
 		n.restart()
 		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.requireWatermark(0).Mirrors[0].URL}))

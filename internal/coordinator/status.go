@@ -115,7 +115,7 @@ func (l *leader) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.St
 }
 
 func (l *leader) buildStatus() *protocol.Status {
-	now, target, counters, mirrors := time.Now(), l.getTarget(), l.sumCounters(), listMirrors(&l.nodeSettings)
+	now, target, counters, mirrors := time.Now(), l.getTarget(), l.sumCounters(), l.nodeSettings.Mirrors
 	l.mirrorUse.applyStats(l.getProcessName(), l.survey.pool.GetStats())
 	status := &protocol.Status{
 		State: l.condition.state, Watermark: l.reported.Ledger, Target: target, TipAgeSeconds: l.getTipAge(now).Seconds(),
@@ -132,6 +132,7 @@ func (l *leader) buildStatus() *protocol.Status {
 	if len(status.UnavailableRanges) == 0 {
 		status.SyncedLedger = new(l.reported.Ledger)
 	}
+	status.SettingsDifferences = listDifferences(&l.nodeSettings, &l.options)
 	memberStatus, _ := l.member.GetStatus()
 	status.Voters = append([]string{}, memberStatus.Voters...)
 	if !l.tip.answerTime.IsZero() {
@@ -194,7 +195,7 @@ func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorC
 	if search := l.getIdentityFailure(); search.err != nil && search.block == nil {
 		add(search.party, search.since, search.err.Error())
 	}
-	if l.survey.predictsHalt(l.reported.Ledger) && len(listMetaSources(&l.nodeSettings)) == 0 {
+	if l.survey.predictsHalt(l.reported.Ledger) && len(l.nodeSettings.MetaSources) == 0 {
 		add(protocol.PartyReplay, l.startTime, l.survey.unsupported.Error())
 	}
 	switch doubt := l.tip.describeDoubt(now); {

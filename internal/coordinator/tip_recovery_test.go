@@ -57,6 +57,7 @@ func TestNoEndpointEndsAColdStart(t *testing.T) {
 			endpoint.latest.Store(63)
 			endpoint.serveHealth.Store(serveHealth)
 			n.options.NetworkURLs, n.options.TrustedHashes = []string{n.startServer(endpoint.ServeHTTP)}, n.options.TrustedHashes[:1]
+			n.options.MinSettingsRevision = 100
 			n.restartEmpty()
 			upload(listReceipts(0, 0), stores[:2]...)
 			startStores(stores[:2]...)

@@ -26,7 +26,7 @@ type legacyRecord struct {
 	Members, PreviousMembers []protocol.Member
 	Draining, Drained        []string
 	MembershipVersion        uint64
-	Settings                 protocol.NodeSettings
+	Settings                 legacySettings
 }
 
 // listStores converts the membership. A store that was being removed or added counts as a member, so a cold start hears it.
@@ -161,7 +161,7 @@ func (d *legacyDirectory) convertState() consensus.State {
 		Watermark:  old.Watermark,
 		Stitched:   old.Watermark,
 		Stores:     old.listStores(),
-		Settings:   old.Settings,
+		Settings:   old.Settings.convert(),
 	}
 	record.Anchors.NetworkURLs = old.Settings.NetworkURLs
 	if d.catalog != nil {

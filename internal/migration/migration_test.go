@@ -115,7 +115,8 @@ func checkRecord(t *testing.T, release migrationtest.Release, record *protocol.R
 	if actual := describeStores(record); actual != expectedStores {
 		t.Errorf("stores: expected %s, actual %s", expectedStores, actual)
 	}
-	if added := record.Settings.SetMirrors; len(added) != 1 || !strings.HasSuffix(added[0].URL, "/added-mirror") {
+	added := slices.DeleteFunc(slices.Clone(record.Settings.Mirrors), func(config protocol.MirrorConfig) bool { return !config.IsAdded })
+	if len(added) != 1 || !strings.HasSuffix(added[0].URL, "/added-mirror") {
 		t.Errorf("expected the added mirror, actual %+v", added)
 	}
 	if record.Watermark.Ledger != migrationtest.LastLedger || record.Watermark.ContentDigest.String() != migrationtest.ContentDigest {

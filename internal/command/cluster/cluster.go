@@ -5,7 +5,6 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -267,7 +266,7 @@ func (c *Cluster) addInternalPort(owner *Process) (listenAddress, advertised str
 
 // addCoordinators returns the coordinators' listen and advertised addresses.
 func (c *Cluster) addCoordinators() (direct, advertised []string, err error) {
-	node, runID := c.spec.Node, rand.Text()
+	node := c.spec.Node
 	node.TrustedHashesFile, node.TrustedHashes, node.StoreNames = "", nil, nil
 	for _, index := range listStoreIndexes(c.spec.storeIndexes, node.Stores) {
 		node.StoreNames = append(node.StoreNames, getProcessName(RoleStore, index))
@@ -280,7 +279,7 @@ func (c *Cluster) addCoordinators() (direct, advertised []string, err error) {
 	direct, advertised = make([]string, c.spec.Coordinators), make([]string, c.spec.Coordinators)
 	for index := range c.spec.Coordinators {
 		process, err := c.addProcess(RoleCoordinator, index,
-			RoleCoordinator, "--index", strconv.Itoa(index), readThrough, "--replace-settings", "--run-id", runID)
+			RoleCoordinator, "--index", strconv.Itoa(index), readThrough, "--min-settings-revision", fmt.Sprint(c.directory.settingsRevision+1))
 		if err != nil {
 			return nil, nil, err
 		}

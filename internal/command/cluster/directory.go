@@ -37,6 +37,7 @@ type Directory struct {
 	// ReadRecord sets these. nodeID is that of the layout, or else of the members' directories.
 	nodeID              string
 	retiredCoordinators []string
+	settingsRevision    uint64
 }
 
 // OpenDirectory locks path, and creates it if it is absent. It does not modify

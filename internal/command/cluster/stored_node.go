@@ -44,6 +44,7 @@ func (d *Directory) ReadRecord(coordinatorCount int) (*protocol.Record, error) {
 			nodestate.ErrOtherNode, node.NodeID, layoutFileName, d.Layout.NodeID)
 	}
 	d.nodeID = node.NodeID
+	d.settingsRevision = node.Record.Settings.Revision
 	retired, err := migration.InspectNode(vfs.OS{}, retiredPaths)
 	if err != nil {
 		return nil, err

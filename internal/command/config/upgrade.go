@@ -21,6 +21,8 @@ var removedFlags = map[string]string{
 	"peer-addresses":      "the coordinators use only the ports of coordinator_addresses",
 	"peer-listen":         "the coordinators use only the ports of coordinator_addresses",
 	"reform":              "coordinators recover by themselves, and 'ledgersync member remove --lost NAME' removes one that is gone",
+	"replace-settings":    "'ledgersync settings apply' replaces the node's settings",
+	"run-id":              "'ledgersync settings apply' replaces the node's settings",
 }
 
 // CheckRemovedFlag returns an error that names subject and the upgrade step if flagName is that of a removed setting.

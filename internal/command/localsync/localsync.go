@@ -150,7 +150,7 @@ func checkSourceDirectories(sources config.Sources, stored *protocol.NodeSetting
 		return slices.ContainsFunc(configs, func(other protocol.MirrorConfig) bool { return other.URL == url })
 	}
 	for _, mirror := range sources.Mirrors {
-		if containsURL(stored.Mirrors, mirror.URL) || containsURL(stored.SetMirrors, mirror.URL) {
+		if containsURL(stored.Mirrors, mirror.URL) {
 			continue
 		}
 		if err := config.CheckMirrorDirectory(mirror); err != nil {

@@ -156,6 +156,9 @@ func WriteStatus(output io.Writer, status *protocol.Status) error {
 	t.addRow("cluster", fmt.Sprintf("engine %s, %d replicas, leader %s in epoch %d", status.Identity.Engine, status.Replicas, status.Leader, status.Epoch))
 	t.addRow("voters", strings.Join(status.Voters, ", "))
 	t.addRow("settings", formatSettings(status.Settings))
+	for _, difference := range status.SettingsDifferences {
+		t.addRow("difference", difference)
+	}
 	if len(status.UnavailableRanges) > 0 {
 		t.addRow("unavailable", status.UnavailableRanges)
 	}

@@ -18,6 +18,8 @@ type MirrorConfig struct {
 	MaxBucketMiB int `toml:"max_bucket_mb,omitempty" json:",omitempty"`
 	// IsCloneSource marks the archive of a node or backup that is cloned. It is asked first for header files and last for others.
 	IsCloneSource bool `toml:"-"`
+	// IsAdded marks a mirror that a command has added or changed, which the flags of sync do not remove.
+	IsAdded bool `toml:"-" json:",omitempty"`
 	// IsTrusted applies to a meta source: its meta is accepted where the state cannot be recomputed from it.
 	IsTrusted bool `toml:"trusted,omitempty"`
 	// LedgersPerBatch and BatchesPerPartition apply to a meta source that is a data lake without a manifest.

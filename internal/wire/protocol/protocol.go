@@ -145,7 +145,7 @@ type WatermarkReply struct {
 // ProgressSeparator divides the refusal of a leader that cannot report its watermark into the cause and the progress.
 const ProgressSeparator = ". Progress: "
 
-// AdminRequest changes a running cluster. Exactly one of its first six fields is set.
+// AdminRequest changes a running cluster. Exactly one of its first seven fields is set.
 type AdminRequest struct {
 	SetMirror      *MirrorConfig // adds a mirror, or changes the caps of the one with this URL
 	RemoveMirror   string        // URL
@@ -153,6 +153,7 @@ type AdminRequest struct {
 	DrainStore     string        // name; the store leaves the membership once its segments are copied
 	CancelDrain    string        // name of a draining or drained store
 	ChangeSettings *SettingsChange
+	ApplySettings  *NodeSettings // replaces the sources, and each value other than zero
 	// DiscardsLastCopies permits the DrainStore of a disconnected store that may hold the last copies of reported ledgers.
 	DiscardsLastCopies bool
 	// IsUnchecked is true if SetMirror was not probed. A URL without credentials then keeps those of a mirror in use.

@@ -12,14 +12,10 @@ type NodeSettings struct {
 	TransientTimeout, PublishGrace, StoreTimeout time.Duration
 
 	NetworkURLs []string
-	// Mirrors holds the configured mirrors, and SetMirrors and RemovedMirrors the changes made by commands.
-	Mirrors, SetMirrors []MirrorConfig
-	// MetaSources holds the configured meta sources. RemovedMirrors applies to them too.
+	Mirrors     []MirrorConfig
 	MetaSources []MirrorConfig `json:",omitempty"`
-	// RemovedMirrors and RemovedNetworkURLs keep a configuration from adding these sources again.
-	RemovedMirrors, RemovedNetworkURLs []string
-	// RunID identifies the last run of sync whose flags have replaced those changes.
-	RunID string `json:",omitempty"`
+	// LastRemovals names the sources of the last removal, whose request is repeated if its reply is lost.
+	LastRemovals []string `json:",omitempty"`
 }
 
 // SettingsChange sets the NodeSettings for which it has a value other than zero.

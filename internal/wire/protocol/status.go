@@ -63,6 +63,8 @@ type Status struct {
 	// Voters names the members that vote on the record, as in "store s1" and "coordinator c2".
 	Voters   []string       `json:"voters"`
 	Settings SettingsStatus `json:"settings"`
+	// SettingsDifferences describes how the leader's configuration differs from the node's settings.
+	SettingsDifferences []string `json:"settings_differences"`
 }
 
 // LostLease is a lease that its worker did not finish.

@@ -45,7 +45,7 @@ def check():
         node.kill("c0", "w0")
 
     def start_network(close_interval):
-        arguments = ["sim", "network", "--data", chain, "--publish", published, "--close-interval", close_interval, "--retention", 100000, "--listen", f"127.0.0.1:{network_port}"]
+        arguments = ["sim", "network", "--data", chain, "--publish", published, "--close-interval", close_interval, "--retention", 100000, "--listen", f"127.0.0.1:{network_port}", "--min-settings-revision", "1000"]
         process = spawn_process([BINARY, *arguments], published / "network.log")
         require(wait_until(lambda: send_request(get_local_url(network_port, "/"), timeout_seconds=12)[0], 30), "the network does not answer")
         return process
