@@ -86,13 +86,13 @@ func (l *leader) updateCondition(now time.Time) {
 	}
 	input.blocks = append(l.prefix.digestCheck.listBlocks(l.prefix.floor.Ledger), input.blocks...)
 	input.isUnproven = l.prefix.digestCheck.holdsBack(l.reported.Ledger)
-	search := l.getIdentityFailure()
-	if search.block != nil {
-		input.blocks, input.verifiedCheckpoint = []scheduler.Block{*search.block}, search.block.File.VerifiedCheckpoint
+	search := l.identityFailure
+	if search.Block != nil {
+		input.blocks, input.verifiedCheckpoint = []scheduler.Block{*search.Block}, search.Block.File.VerifiedCheckpoint
 	}
 	previous := c.state
 	if c.update(now, &input); c.state != previous || l.progress.isDue(now) {
-		c.hasWork = search.block == nil && (!workers.isScheduling || workers.scheduler.HasWork(now))
+		c.hasWork = search.Block == nil && (!workers.isScheduling || workers.scheduler.HasWork(now))
 		workers.releaseWorkers(!c.hasWork && (c.state == protocol.StateSynced || c.state == protocol.StateHalted))
 		if l.updateAbsences(now); l.isReportable && l.isWorking {
 			l.updateDerivedProblems(now, l.nodeSettings.Mirrors)

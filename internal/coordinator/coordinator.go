@@ -58,8 +58,8 @@ type restartState struct {
 	resetsAnchors bool
 	// anchorLimit, unless it is 0, discards the anchors above it.
 	anchorLimit chain.Sequence
-	// storedSegmentSize is that of the latest segmentSizeError.
-	storedSegmentSize chain.SegmentSize
+	// identity is that of a new node, if the leadership had assumed another segment size.
+	identity protocol.Identity
 }
 
 var (
@@ -183,9 +183,6 @@ func (s *server) runLeadership(ctx context.Context, term *consensus.Term) error 
 	s.setLeader(l)
 	err = l.run()
 	s.setLeader(nil)
-	if mismatch, isMismatch := errors.AsType[*segmentSizeError](err); isMismatch {
-		s.restart.storedSegmentSize = mismatch.stored
-	}
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/cloning"
+	"ledgersync/internal/coordinator/discovery"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/replication"
@@ -26,7 +27,7 @@ const (
 )
 
 // leader is one leadership. Its parts own their state, and step passes data between them.
-// hub.mutex guards every part but network and finder, which have their own.
+// hub.mutex guards every part but network, which has its own.
 type leader struct {
 	*server
 	*hub
@@ -44,7 +45,9 @@ type leader struct {
 	replicas *replicaSet
 	workers  *workerSet
 	network  *networkMonitor // nil without a trusted network
-	finder   *passphraseFinder
+	// search is nil unless a new node lacks a part of its identity. identityFailure is from its last outcome.
+	search          *discovery.Search
+	identityFailure discovery.Failure
 
 	// nodeSettings is the record's settings, with estimated replicas if it has none.
 	nodeSettings   protocol.NodeSettings
@@ -87,10 +90,11 @@ func newLeader(ctx context.Context, s *server, term *consensus.Term) (*leader, e
 	s.stateMutex.Lock()
 	l.followsOtherLeader = s.hasSeenOtherLeader
 	s.stateMutex.Unlock()
-	isSizeAssumed := s.assumeSegmentSize(&identity)
+	if l.isNewNode {
+		identity = cmp.Or(s.restart.identity, identity)
+	}
 	l.hub = newHub(identity, record)
-	l.isSegmentSizeAssumed = isSizeAssumed
-	l.prefix = newPrefix(identity.SegmentSize, &l.problems)
+	l.prefix = newPrefix(cmp.Or(identity.SegmentSize, s.options.SourceSegmentSize, chain.DefaultSegmentSize), &l.problems)
 	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(identity))
 	l.prefix.digestCheck.expected = s.options.ContentDigest
 	l.prefix.trustedHashes.anchors = s.options.TrustedHashes
@@ -195,7 +199,7 @@ func (l *leader) step(now time.Time) error {
 	if err := l.updateRecord(); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.updateNodeSettings(), l.updateTip(now), l.updateIdentity(now), l.updatePrefix(now)); err != nil {
+	if err := cmp.Or(l.updateNodeSettings(), l.updateTip(now), l.updateIdentity(), l.updatePrefix(now)); err != nil {
 		return err
 	}
 	l.stores.updateMembers(now, l.nodeSettings.StoreTimeout)
@@ -270,37 +274,6 @@ func (l *leader) updateTip(now time.Time) error {
 	return l.checkTrust(now)
 }
 
-// updateIdentity looks for the passphrase until the record, a store or a source has given it.
-func (l *leader) updateIdentity(now time.Time) error {
-	if isClosed(l.survey.done) && l.survey.intervalError != nil && l.prefix.floor.Ledger == 0 {
-		return &ConfigurationError{l.survey.intervalError}
-	}
-	// A store that has lost only its record still knows the identity.
-	if !l.hasIdentity() && !l.isWorking {
-		return nil
-	}
-	l.updateSegmentSize(now)
-	if l.identity.Passphrase == "" {
-		if l.finder == nil {
-			l.finder = startPassphraseFinder(l.ctx, &l.background, l.survey, l.relays, l.nodeSettings, l.wakeStep)
-		}
-		l.finder.setStores(l.stores)
-		search := l.finder.update(l.nodeSettings)
-		if l.identity.Passphrase = search.passphrase; !search.isFinal {
-			return nil
-		}
-		return &ConfigurationError{search.err}
-	}
-	if l.finder != nil {
-		l.finder.stop()
-		l.finder = nil
-	}
-	if l.network != nil {
-		l.network.client.RequirePassphrase(l.identity.Passphrase)
-	}
-	return nil
-}
-
 // updatePrefix stitches the stores' segments.
 func (l *leader) updatePrefix(now time.Time) error {
 	if err := l.prefix.stitchSegments(now, l.workers.scheduler); err != nil {
@@ -317,7 +290,7 @@ func (l *leader) updatePrefix(now time.Time) error {
 
 func (l *leader) updateReported() {
 	// Without an identity, status is held back until it can name the cause.
-	isReportable := l.isWorking && (l.hasIdentity() || l.getIdentityFailure().err != nil)
+	isReportable := l.isWorking && (l.hasIdentity() || l.identityFailure.Err != nil)
 	if isReportable && l.record.Watermark != l.reported {
 		l.reported = l.record.Watermark
 		l.prefix.table.SetReported(l.reported.Ledger)

@@ -126,7 +126,7 @@ func (m *networkMonitor) poll(parent context.Context, view *tipView, checksHealt
 	if view.wasPolled = true; m.isTipRefuted.Swap(false) {
 		view.latest, view.checkpoint, view.answerTime = chain.Anchor{}, chain.Anchor{}, time.Time{}
 	}
-	latest, checkpoint, err := fetchTip(ctx, m.client, view.checkpoint.Ledger)
+	latest, checkpoint, err := m.client.FetchTip(ctx, view.checkpoint.Ledger)
 	if err != nil && view.err == nil && parent.Err() == nil {
 		view.errorTime = time.Now()
 		slog.Warn("the network endpoint failed", "error", err)
@@ -163,25 +163,4 @@ func (m *networkMonitor) findCorrection(ctx context.Context, previous chain.Anch
 		}
 	}
 	return chain.Anchor{}
-}
-
-// fetchTip returns the newest ledger, and the newest checkpoint if it is above
-// anchored and the endpoint still retains it.
-func fetchTip(ctx context.Context, network *tip.Client, anchored chain.Sequence) (latest, checkpoint chain.Anchor, err error) {
-	if latest, err = network.GetLatestAnchor(ctx); err != nil {
-		return chain.Anchor{}, chain.Anchor{}, err
-	}
-	switch ledger := latest.Ledger.LastCheckpoint(); {
-	case ledger <= anchored:
-	case ledger == latest.Ledger:
-		checkpoint = latest
-	default:
-		if checkpoint, err = network.GetAnchor(ctx, ledger); err != nil {
-			checkpoint = chain.Anchor{}
-		}
-		if _, expired := errors.AsType[*tip.OutOfWindowError](err); expired {
-			err = nil // the next checkpoint anchors this one
-		}
-	}
-	return latest, checkpoint, err
 }

@@ -164,27 +164,6 @@ func restoreTail(stitched *stitcher.Stitcher, tail *protocol.Tail) {
 	stitched.SetTailProvenance(tail.Provenance)
 }
 
-// selectIdentity returns the record's identity, or the configured part of a new node's. It refuses options that contradict the record.
-func selectIdentity(record *protocol.Record, options *Options) (protocol.Identity, error) {
-	identity := protocol.Identity{
-		FormatVersion: protocol.FormatVersion, Engine: options.Engine, Passphrase: options.Passphrase, SegmentSize: options.SegmentSize,
-	}
-	stored := record.Identity
-	if stored == (protocol.Identity{}) {
-		return identity, nil
-	}
-	if identity.Passphrase == "" {
-		identity.Passphrase = stored.Passphrase
-	}
-	if identity.SegmentSize == 0 {
-		identity.SegmentSize = stored.SegmentSize
-	}
-	if err := identity.CheckMatch(stored); err != nil {
-		return identity, newMismatchError(err)
-	}
-	return identity, nil
-}
-
 func newMismatchError(cause error) error {
 	return newRefusal("the stored node does not match the configuration: %v", cause)
 }

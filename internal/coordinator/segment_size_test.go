@@ -1,17 +1,16 @@
 package coordinator
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -74,37 +73,16 @@ func TestRestoreWaitsForTheRepairOfItsManifest(t *testing.T) {
 	}
 }
 
-func TestSizeSearchHaltsOnDefiniteAnswersOrAfterTheTimeout(t *testing.T) {
-	for err, isDefinite := range map[error]bool{nil: false, os.ErrDeadlineExceeded: false, os.ErrNotExist: true, clonesource.ErrWrongData: true} {
-		search := backupSizeSearch{startTime: time.Now().Add(-time.Minute)}
-		if index := search.addSource("s3://backup"); err != nil {
-			search.recordFailure(index, err)
-		}
-		if failure := search.getFailure(time.Hour); failure.err == nil || (failure.block != nil) != isDefinite {
-			t.Errorf("error %v before the timeout: expected a failure with block=%t, actual %+v", err, isDefinite, failure)
-		}
-		if search.getFailure(time.Second).block == nil {
-			t.Errorf("error %v after the timeout: expected a block, actual none", err)
-		}
-	}
-}
-
 func TestContradictedSegmentSizeIsNeverConfirmed(t *testing.T) {
-	for name, applyEvent := range map[string]func(*leader){
-		"a last step":                   func(l *leader) { l.updateSegmentSize(time.Now()) },
-		"a store with the assumed size": func(l *leader) { _ = l.confirmSegmentSize(testSegmentSize) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := &leader{server: new(server), hub: newHub(testIdentity, new(protocol.Record))}
-			l.ctx, l.end = context.WithCancelCause(t.Context())
-			l.isSegmentSizeAssumed = true
-			if err := l.confirmSegmentSize(2 * testSegmentSize); err == nil {
-				t.Fatal("another segment size: expected an error, actual none")
-			}
-			applyEvent(l)
-			if l.isIdentityFound() {
-				t.Fatalf("expected no identity to distribute or save, actual %+v", l.identity)
-			}
-		})
+	identity := testIdentity
+	identity.SegmentSize = 0
+	l := &leader{server: &server{survey: new(surveyor)}, hub: newHub(identity, new(protocol.Record)), isWorking: true}
+	l.prefix = newPrefix(testSegmentSize, &l.problems)
+	// The second size is that of a store which agrees with the assumption. Steps can still run after the leadership has ended.
+	for _, size := range []chain.SegmentSize{2 * testSegmentSize, testSegmentSize} {
+		l.identity = completeIdentity(l.identity, testIdentity.Passphrase, size)
+		if err := l.updateIdentity(); !errors.Is(err, errRestart) || l.isIdentityFound() {
+			t.Fatalf("size %d: expected a restart and no identity to distribute or save, actual %v and %+v", size, err, l.identity)
+		}
 	}
 }

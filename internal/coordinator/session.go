@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -34,11 +33,8 @@ type hub struct {
 	mutex sync.Mutex
 	// record is the last committed one that the leadership has adopted.
 	record *protocol.Record
-	// identity has no passphrase until that is found.
+	// identity has no passphrase or no segment size until a store or the search has given it.
 	identity protocol.Identity
-	// isSegmentSizeAssumed is true while a store may have another size than identity.
-	isSegmentSizeAssumed bool
-	backupSizeSearch     backupSizeSearch
 	// settings and storeList are replaced when they change, never modified. They are nil without a passphrase.
 	settings  *protocol.Settings
 	storeList []protocol.StoreInfo
@@ -51,9 +47,8 @@ func newHub(identity protocol.Identity, record *protocol.Record) *hub {
 	return &hub{logger: slog.Default(), wakeStep: wait.NewSignal(), identity: identity, record: record}
 }
 
-// isIdentityFound reports whether identity is complete, and hasIdentity whether it is also committed.
-func (h *hub) isIdentityFound() bool { return h.identity.Passphrase != "" && !h.isSegmentSizeAssumed }
-func (h *hub) hasIdentity() bool     { return h.record.Identity != protocol.Identity{} }
+// hasIdentity reports whether the identity is committed.
+func (h *hub) hasIdentity() bool { return h.record.Identity != protocol.Identity{} }
 
 // distribute sets what every session sends, and reports whether that has changed.
 func (h *hub) distribute(settings *protocol.Settings, storeList []protocol.StoreInfo) (hasChanged bool) {
@@ -106,11 +101,7 @@ func (h *hub) checkHello(hello *protocol.Hello) error {
 	case hello.FormatVersion != protocol.FormatVersion:
 		return newRefusal("%s has format version %d, the coordinator %d; %s", hello.Name, hello.FormatVersion, protocol.FormatVersion, versionRemedy)
 	case hello.Identity != nil:
-		identity := h.identity
-		identity.Passphrase = cmp.Or(identity.Passphrase, hello.Identity.Passphrase)
-		if h.isSegmentSizeAssumed {
-			identity.SegmentSize = hello.Identity.SegmentSize
-		}
+		identity := completeIdentity(h.identity, hello.Identity.Passphrase, hello.Identity.SegmentSize)
 		if err := identity.CheckMatch(*hello.Identity); err != nil {
 			return newRefusal("%s belongs to another node: %v", hello.Name, err)
 		}

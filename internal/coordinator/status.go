@@ -72,7 +72,7 @@ func (l *leader) describeWait() string {
 		}
 	}
 	switch {
-	case l.isWorking && l.finder != nil:
+	case l.isWorking && l.identity.Passphrase == "":
 		cause = "looking for the network passphrase"
 	case l.isWorking:
 		cause = "waiting for the segment size, or for the members to save the node's identity"
@@ -124,7 +124,7 @@ func (l *leader) buildStatus() *protocol.Status {
 		Mirrors:    append(l.mirrorUse.listStatus(mirrors), l.mirrorUse.listMetaStatus(&l.nodeSettings)...),
 		Provenance: l.listProvenance(protocol.MaxStatusRanges),
 		Workers:    l.workers.listStatus(), Stores: l.stores.listStatus(),
-		Identity: l.identity, Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.term.Epoch,
+		Identity: completeIdentity(l.identity, "", l.prefix.size), Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.term.Epoch,
 		Coordinators: l.listCoordinators(), Settings: describeSettings(&l.nodeSettings, len(l.stores.members)),
 		Following: l.network != nil, Progress: l.progress.Progress, Ranges: l.workers.scheduler.ListRanges(l.reported.Ledger, target),
 		Halt: l.condition.getHalt(l.reported.Ledger), LostLeases: counters.LostLeases,
@@ -192,8 +192,8 @@ func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorC
 	if outage := l.findMirrorOutage(now, mirrors); outage != nil && (l.condition.hasWork || len(l.condition.dueBlocks) > 0) {
 		present = append(present, *outage)
 	}
-	if search := l.getIdentityFailure(); search.err != nil && search.block == nil {
-		add(search.party, search.since, search.err.Error())
+	if failure := l.identityFailure; failure.Err != nil && failure.Block == nil {
+		add(failure.Party, failure.Since, failure.Err.Error())
 	}
 	if l.survey.predictsHalt(l.reported.Ledger) && len(l.nodeSettings.MetaSources) == 0 {
 		add(protocol.PartyReplay, l.startTime, l.survey.unsupported.Error())

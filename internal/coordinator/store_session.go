@@ -76,10 +76,7 @@ func (s *storeSet) connect(current *storeSession, report *protocol.StoreReport) 
 		previous.disconnect(now, errReplaced)
 	}
 	if hello.Identity != nil && s.record.IsMember(hello.Name) {
-		s.identity.Passphrase = cmp.Or(s.identity.Passphrase, hello.Identity.Passphrase)
-		if err := s.confirmSegmentSize(hello.Identity.SegmentSize); err != nil {
-			return err
-		}
+		s.identity = completeIdentity(s.identity, hello.Identity.Passphrase, hello.Identity.SegmentSize)
 	}
 	s.sessions[hello.Name] = current
 	s.updateRoles(now)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/bits"
 
+	"ledgersync/internal/coordinator/discovery"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -32,7 +33,7 @@ func (s *surveyor) checkCheckpointInterval(ctx context.Context) error {
 		}
 		return errors.New("the file does not start at ledger 1")
 	})
-	if err == nil || !isDefiniteAnswer(err) {
+	if err == nil || !discovery.IsDefiniteAnswer(err) {
 		return nil
 	}
 	const advice = "ledgersync supports only checkpoints of 64 ledgers; run the network without ARTIFICIALLY_ACCELERATE_TIME_FOR_TESTING"

@@ -64,7 +64,7 @@ type workerSession struct {
 
 func newWorkerSet(h *hub, stitched *prefix, expectedCount, remoteLevel int) *workerSet {
 	return &workerSet{hub: h, prefix: stitched, sessions: map[string]*workerSession{}, expectedCount: expectedCount, scheduler: scheduler.New(scheduler.Config{
-		SegmentSize: h.identity.SegmentSize, FirstLeaseID: protocol.LeaseID(rand.Uint64() >> 1), ExpectedWorkers: expectedCount,
+		SegmentSize: stitched.size, FirstLeaseID: protocol.LeaseID(rand.Uint64() >> 1), ExpectedWorkers: expectedCount,
 		WholeCheckpoints: !engine.ComputesState(h.identity.Engine), Anchors: stitched.anchors, RemoteLevel: remoteLevel,
 	})}
 }

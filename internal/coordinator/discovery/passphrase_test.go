@@ -1,4 +1,4 @@
-package coordinator
+package discovery
 
 import (
 	"errors"
@@ -21,11 +21,19 @@ import (
 // newTestFinder returns a finder that trusts only the tip of source, and has one mirror.
 func newTestFinder(t testing.TB, source *generatortest.Chain, handler http.HandlerFunc) *passphraseFinder {
 	server := bubble.StartServer(t, handler)
-	options := Options{Mirrors: []protocol.MirrorConfig{{URL: server.URL}}, TrustedHashes: []chain.Anchor{{Ledger: 1023, Hash: source.Manifest.TipHash}}}
-	survey, err := newSurveyor(options)
+	settings := protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{{URL: server.URL}}, TransientTimeout: 5 * time.Minute}
+	pool, err := mirror.NewPool(mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout})
 	requireNoError(t, err)
-	t.Cleanup(survey.pool.Close)
-	return &passphraseFinder{survey: survey, settings: buildSeededSettings(new(protocol.Record), &options), prover: newPassphraseProver(survey)}
+	t.Cleanup(pool.Close)
+	options := Options{Pool: pool, TrustedHashes: []chain.Anchor{{Ledger: 1023, Hash: source.Manifest.TipHash}}}
+	return newPassphraseFinder(options, Input{Settings: settings})
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestPassphraseIsProvenByAnAnchoredLedger(t *testing.T) {
@@ -56,12 +64,12 @@ func TestPassphraseIsProvenByAnAnchoredLedger(t *testing.T) {
 				}
 			})
 			finder.runAttempt(t.Context())
-			search := finder.getSearch()
+			search := finder.search
 			if expected := source.Manifest.Passphrase; test.isFound && search.passphrase != expected {
-				t.Fatalf("passphrase: expected %q, actual %q, %v", expected, search.passphrase, search.err)
+				t.Fatalf("passphrase: expected %q, actual %q, %v", expected, search.passphrase, search.Err)
 			}
-			if !test.isFound && (search.passphrase != "" || search.block == nil || !errors.As(search.err, new(*mirror.NoGoodCopyError))) {
-				t.Fatalf("expected a halt at a header file, actual %q, %v", search.passphrase, search.err)
+			if !test.isFound && (search.passphrase != "" || search.Block == nil || !errors.As(search.Err, new(*mirror.NoGoodCopyError))) {
+				t.Fatalf("expected a halt at a header file, actual %q, %v", search.passphrase, search.Err)
 			}
 		})
 	}
@@ -97,13 +105,13 @@ func TestThrottledStateFilesHaltThePassphraseSearch(t *testing.T) {
 		}
 		http.ServeFile(writer, request, filepath.Join(source.ArchiveDirectory, request.URL.Path))
 	})
-	finder.search.since = time.Now().Add(-finder.settings.TransientTimeout)
+	finder.search.Since = time.Now().Add(-finder.input.Settings.TransientTimeout)
 	finder.runAttempt(t.Context())
-	if search := finder.getSearch(); search.isFinal || search.block == nil || !search.block.File.HasAnswer(protocol.AnswerTransient) {
+	if search := finder.search; search.IsFinal || search.Block == nil || !search.Block.File.HasAnswer(protocol.AnswerTransient) {
 		t.Fatalf("expected a halt with a transient answer and isFinal=false, actual %+v", search)
 	}
 	isAvailable.Store(true)
 	testutil.WaitUntil(t, "the search finds the passphrase", func() bool {
-		return finder.runAttempt(t.Context()) && finder.getSearch().passphrase == source.Manifest.Passphrase
+		return finder.runAttempt(t.Context()) && finder.search.passphrase == source.Manifest.Passphrase
 	})
 }

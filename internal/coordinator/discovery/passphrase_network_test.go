@@ -1,4 +1,4 @@
-package coordinator
+package discovery
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"testing"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil/bubble"
 )
 
@@ -19,9 +20,9 @@ func TestEndpointThatLimitsOnlyGetNetworkSuppliesAnAnchor(t *testing.T) {
 				writer.WriteHeader(http.StatusTooManyRequests)
 				return
 			}
-			fmt.Fprintf(writer, `{"result":{"id":"%s","sequence":511}}`, newTrueAnchor(511).Hash)
+			fmt.Fprintf(writer, `{"result":{"id":"%s","sequence":511}}`, chain.Hash{1})
 		}))
-		finder := &passphraseFinder{relays: &networkRelays{}}
+		finder := new(passphraseFinder)
 		if _, isDown, err := finder.askNetwork(t.Context(), []string{server.URL}); isDown || len(finder.prover.anchors) != 1 {
 			t.Errorf("expected one anchor, actual %v, isDown=%t and error %v", finder.prover.anchors, isDown, err)
 		}

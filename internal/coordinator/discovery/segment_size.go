@@ -1,4 +1,4 @@
-package coordinator
+package discovery
 
 import (
 	"cmp"
@@ -18,46 +18,11 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// A clone inherits its segment size, so the configuration lacks it. The leader of a new node then assumes a size,
-// and neither saves nor distributes its identity until a store has confirmed that size, or no store has one.
-
-// segmentSizeError ends a leadership that has assumed another segment size than a store has.
-type segmentSizeError struct{ stored chain.SegmentSize }
-
-func (e *segmentSizeError) Error() string {
-	return fmt.Sprintf("the stores or backups have segments of %d ledgers, which the next leadership adopts", e.stored)
-}
-
-func (e *segmentSizeError) Unwrap() error { return errRestart }
-
-// assumeSegmentSize gives identity a segment size, and reports whether it lacked one.
-func (s *server) assumeSegmentSize(identity *protocol.Identity) bool {
-	isAssumed := identity.SegmentSize == 0
-	identity.SegmentSize = cmp.Or(identity.SegmentSize, s.restart.storedSegmentSize, s.options.SourceSegmentSize, chain.DefaultSegmentSize)
-	return isAssumed
-}
-
-// confirmSegmentSize compares an assumed size with that of a store's identity.
-func (h *hub) confirmSegmentSize(stored chain.SegmentSize) error {
-	if h.isSegmentSizeAssumed && stored != h.identity.SegmentSize {
-		err := &segmentSizeError{stored}
-		h.end(err)
-		return err
-	}
-	h.acceptSegmentSize()
-	return nil
-}
-
-// acceptSegmentSize ends the assumption, unless the leadership has ended: steps and sessions can still run after a segmentSizeError.
-func (h *hub) acceptSegmentSize() {
-	if h.isSegmentSizeAssumed && h.ctx.Err() == nil {
-		h.isSegmentSizeAssumed = false
-	}
-}
+// silenceDelay is how long the sources may be silent before that is a failure.
+const silenceDelay = 6 * protocol.HeartbeatInterval
 
 // backupSizeSearch is the wait of a new node for the segment size of its backups.
 type backupSizeSearch struct {
-	result chan chain.SegmentSize
 	// startTime is zero until the search starts.
 	startTime time.Time
 
@@ -65,18 +30,21 @@ type backupSizeSearch struct {
 	// answers has the latest failure of each source.
 	answers   []protocol.MirrorAnswer
 	hasFailed bool
+	// size is 0 until a source has stated it.
+	size chain.SegmentSize
 }
 
 // getFailure returns why no source has stated its size. It has a block once every answer is definite, or after transientTimeout.
-func (s *backupSizeSearch) getFailure(transientTimeout time.Duration) identityFailure {
+func (s *backupSizeSearch) getFailure(transientTimeout time.Duration) Failure {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.answers) == 0 || !s.hasFailed && time.Since(s.startTime) < reportableWait {
-		return identityFailure{}
+	if len(s.answers) == 0 || !s.hasFailed && time.Since(s.startTime) < silenceDelay {
+		return Failure{}
 	}
 	file := protocol.FileFailure{Path: clonesource.ManifestKey, Answers: slices.Clone(s.answers)}
-	failure := identityFailure{
-		err: fmt.Errorf("the segment size is not known: %w", &mirror.NoGoodCopyError{Failure: file}), party: protocol.PartyMirror, since: s.startTime,
+	failure := Failure{
+		Err:   fmt.Errorf("the segment size is not known: %w", &mirror.NoGoodCopyError{Failure: file}),
+		Party: protocol.PartyMirror, Since: s.startTime,
 	}
 	if !file.HasAnswer(protocol.AnswerTransient) || time.Since(s.startTime) >= transientTimeout {
 		failure.setRootFileBlock(file.Path, file.Answers)
@@ -109,32 +77,34 @@ func classifyManifestError(err error) protocol.AnswerKind {
 	return protocol.AnswerTransient
 }
 
-// updateSegmentSize ends the assumption once no store has a size. A node that restores without a mirror also waits
-// for that of a clone source, since it can clone no segments of another size, nor replay a backup's without meta.
-func (l *leader) updateSegmentSize(now time.Time) {
-	if !l.isSegmentSizeAssumed {
+// findSegmentSize returns 0 while a node that restores without a mirror waits for the size of a clone
+// source, since it can clone no segments of another size, nor replay a backup's without meta.
+func (s *Search) findSegmentSize(mirrors []protocol.MirrorConfig) chain.SegmentSize {
+	if s.options.SegmentSize != 0 {
+		return s.options.SegmentSize
+	}
+	search := &s.sizeSearch
+	search.mutex.Lock()
+	defer search.mutex.Unlock()
+	if search.size != 0 || len(s.options.CloneSources) == 0 || !isRestoreWithoutMirror(mirrors) {
+		return cmp.Or(search.size, chain.DefaultSegmentSize)
+	}
+	if search.startTime.IsZero() {
+		search.startTime = time.Now()
+		s.background.Go(s.runSizeSearch)
+	}
+	return 0
+}
+
+func (s *Search) runSizeSearch() {
+	size := s.sizeSearch.fetchSegmentSize(s.ctx, s.options.CloneSources)
+	if s.ctx.Err() != nil {
 		return
 	}
-	isSizeGiven := cmp.Or(l.restart.storedSegmentSize, l.options.SourceSegmentSize) != 0
-	if isSizeGiven || !isRestoreWithoutMirror(l.nodeSettings.Mirrors) || len(l.options.CloneSources) == 0 {
-		l.acceptSegmentSize()
-		return
-	}
-	search := &l.backupSizeSearch
-	if search.result == nil {
-		search.result, search.startTime = make(chan chain.SegmentSize, 1), now
-		l.background.Go(func() {
-			if size := search.fetchSegmentSize(l.ctx, l.options.CloneSources); l.ctx.Err() == nil {
-				search.result <- size
-				l.wakeStep.Notify()
-			}
-		})
-	}
-	select {
-	case size := <-search.result:
-		_ = l.confirmSegmentSize(cmp.Or(size, l.identity.SegmentSize)) // A mismatch has ended the leadership.
-	default:
-	}
+	s.sizeSearch.mutex.Lock()
+	defer s.sizeSearch.mutex.Unlock()
+	s.sizeSearch.size = cmp.Or(size, chain.DefaultSegmentSize) // Every URL may be invalid.
+	s.options.Changed.Notify()
 }
 
 // isRestoreWithoutMirror reports whether every one of mirrors is a clone source, and one is a backup.
@@ -171,7 +141,7 @@ func (s *backupSizeSearch) fetchSegmentSize(ctx context.Context, urls []string) 
 				if failureCount == 1 {
 					slog.Warn("waiting for the segment size of a clone source", "source", source.String(), "error", err)
 				}
-				wait.Sleep(ctx, wait.ComputeBackoff(tickInterval, time.Second, failureCount))
+				wait.Sleep(ctx, wait.ComputeBackoff(minRetryDelay, silenceDelay, failureCount))
 			}
 		})
 	}

@@ -1,4 +1,4 @@
-package coordinator
+package discovery
 
 import (
 	"crypto/sha256"

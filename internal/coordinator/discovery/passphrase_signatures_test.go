@@ -1,4 +1,4 @@
-package coordinator
+package discovery
 
 import (
 	"crypto/ed25519"
@@ -99,6 +99,6 @@ func TestSignatureProofContinuesBelowAMissingTransactionsFile(t *testing.T) {
 		}
 	})
 	testutil.WaitUntil(t, "the search finds the passphrase", func() bool {
-		return finder.runAttempt(t.Context()) && finder.getSearch().passphrase == source.Manifest.Passphrase
+		return finder.runAttempt(t.Context()) && finder.search.passphrase == source.Manifest.Passphrase
 	})
 }

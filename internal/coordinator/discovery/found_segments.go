@@ -1,4 +1,4 @@
-package coordinator
+package discovery
 
 import (
 	"context"
@@ -10,22 +10,12 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// setStores lets the next attempt read the segments that the connected stores have found.
-func (f *passphraseFinder) setStores(stores *storeSet) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.storeAddresses = nil
-	for _, session := range stores.sessions {
-		f.storeAddresses = append(f.storeAddresses, session.address.Address)
-	}
-}
-
 // readFoundProof is readClonedProof for the checkpoint of anchor in the stores' found segments.
 func (p *passphraseProver) readFoundProof(ctx context.Context, anchor *chain.Anchor) (proof *passphraseProof) {
 	if len(p.storeAddresses) == 0 {
 		return nil
 	}
-	client, checkpoint := transport.NewBulkClient(p.survey.options.Credentials), anchor.Ledger.CheckpointRange()
+	client, checkpoint := transport.NewBulkClient(p.options.Credentials), anchor.Ledger.CheckpointRange()
 	defer client.CloseIdleConnections()
 	for _, address := range p.storeAddresses {
 		relay := clonesource.Relay{Client: client, Address: address, Location: clonesource.FoundLocation}

@@ -1,4 +1,4 @@
-package coordinator
+package discovery
 
 import (
 	"cmp"
@@ -53,7 +53,7 @@ func newPassphraseProof(ledger *chain.Ledger) *passphraseProof {
 
 // passphraseProver descends the header chain from trusted hashes to a ledger that proves the passphrase.
 type passphraseProver struct {
-	survey       *surveyor
+	options      Options
 	cloneSources []clonesource.Source
 	// storeAddresses holds those of the connected stores.
 	storeAddresses []string
@@ -67,12 +67,12 @@ type passphraseProver struct {
 	signatureProof    *passphraseProof
 }
 
-func newPassphraseProver(survey *surveyor) passphraseProver {
-	p := passphraseProver{survey: survey}
-	if hashes := survey.options.TrustedHashes; len(hashes) > 0 {
+func newPassphraseProver(options Options) passphraseProver {
+	p := passphraseProver{options: options}
+	if hashes := options.TrustedHashes; len(hashes) > 0 {
 		p.anchors = slices.Compact([]chain.Anchor{hashes[0], hashes[len(hashes)-1]})
 	}
-	for _, url := range survey.options.CloneSources {
+	for _, url := range options.CloneSources {
 		if source, err := clonesource.Open(url); err == nil { // The clone monitor reports an invalid URL.
 			p.cloneSources = append(p.cloneSources, source)
 		}
@@ -171,7 +171,7 @@ func (p *passphraseProver) fetchHeaders(ctx context.Context, checkpoint chain.Se
 	path := archive.GetCheckpointPath(archive.CategoryLedger, checkpoint)
 	ctx, cancel := context.WithTimeoutCause(ctx, 4*passphraseTimeout, fmt.Errorf("no mirror has sent %s", path))
 	defer cancel()
-	ledgers, _, err := p.survey.pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: checkpoint, Anchor: anchor, IsOptional: true})
+	ledgers, _, err := p.options.Pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: checkpoint, Anchor: anchor, IsOptional: true})
 	if err != nil {
 		return nil, err
 	}
@@ -207,7 +207,7 @@ func (p *passphraseProver) fetchRecords(ctx context.Context, ledgers []chain.Led
 	ctx, stall := httpclient.StartStallTimer(ctx, passphraseTimeout)
 	defer stall.Stop()
 	request := mirror.Request{File: archive.File{Category: category, Checkpoint: ledgers[0].Sequence.Checkpoint()}, IsOptional: true, IsUnproven: true}
-	_, err := p.survey.pool.Fetch(activity.WithObserver(ctx, stall.Reset), request, func(content io.Reader) error { return read(content, ledgers) })
+	_, err := p.options.Pool.Fetch(activity.WithObserver(ctx, stall.Reset), request, func(content io.Reader) error { return read(content, ledgers) })
 	return err == nil
 }
 
@@ -225,7 +225,7 @@ func (p *passphraseProver) readClonedProof(ctx context.Context, anchor *chain.An
 		}
 		size := manifest.Identity.SegmentSize
 		ledgers := chain.Range{First: size.Range(size.Index(anchor.Ledger)).First, Last: anchor.Ledger}
-		segments, err := clonesource.FetchSegments(ctx, source, ledgers, p.survey.options.Directory)
+		segments, err := clonesource.FetchSegments(ctx, source, ledgers, p.options.Directory)
 		var proof *passphraseProof
 		if err == nil {
 			proof, err = descendSegments(segments, anchor)

@@ -1,4 +1,4 @@
-package coordinator
+package discovery
 
 import (
 	"cmp"
@@ -25,127 +25,112 @@ import (
 // passphraseTimeout bounds one request, so that a silent source does not prevent the next.
 const passphraseTimeout = 5 * time.Second
 
+// minRetryDelay is the first delay after a failed attempt.
+const minRetryDelay = protocol.HeartbeatInterval / 2
+
 // publicPassphrases are tried for archives whose state files name none.
 var publicPassphrases = []string{network.PublicNetworkPassphrase, network.TestNetworkPassphrase, network.FutureNetworkPassphrase}
 
 // passphraseSearch is the outcome of the latest attempt.
 type passphraseSearch struct {
 	passphrase string
-	identityFailure
-	// isFinal is true if only a change of the configuration can end err.
-	isFinal bool
+	Failure
 }
 
 // passphraseFinder finds the passphrase of a new node. It is safe for concurrent use.
 type passphraseFinder struct {
-	survey *surveyor
-	relays *networkRelays
-	stop   context.CancelFunc
-	// Only the search uses prover.
+	options Options
+	// Only run uses prover.
 	prover passphraseProver
 
-	mutex          sync.Mutex
-	settings       protocol.NodeSettings
-	storeAddresses []string
-	search         passphraseSearch
+	mutex  sync.Mutex
+	input  Input
+	search passphraseSearch
 }
 
-// startPassphraseFinder searches in background until it succeeds, ctx ends or stop is called. It notifies changed after each attempt.
-func startPassphraseFinder(ctx context.Context, background *sync.WaitGroup, survey *surveyor, relays *networkRelays, settings protocol.NodeSettings, changed wait.Signal) *passphraseFinder {
-	f := &passphraseFinder{survey: survey, relays: relays, settings: settings, prover: newPassphraseProver(survey)}
-	ctx, f.stop = context.WithCancel(ctx)
-	background.Go(func() {
-		for delay := 100 * time.Millisecond; !f.runAttempt(ctx); delay = min(2*delay, passphraseTimeout) {
-			if changed.Notify(); !wait.Sleep(ctx, delay) {
-				return
-			}
+func newPassphraseFinder(options Options, input Input) *passphraseFinder {
+	return &passphraseFinder{options: options, input: input, prover: newPassphraseProver(options)}
+}
+
+// run searches until it succeeds or ctx ends.
+func (f *passphraseFinder) run(ctx context.Context) {
+	for failureCount := 1; ctx.Err() == nil; failureCount++ {
+		hasEnded := f.runAttempt(ctx)
+		f.options.Changed.Notify()
+		if hasEnded {
+			return
 		}
-		changed.Notify()
-	})
-	return f
-}
-
-// update gives the next attempt the sources of settings, and returns the latest outcome.
-func (f *passphraseFinder) update(settings protocol.NodeSettings) passphraseSearch {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.settings = settings
-	return f.search
-}
-
-// getSearch returns the latest outcome. It is zero for a nil finder.
-func (f *passphraseFinder) getSearch() passphraseSearch {
-	if f == nil {
-		return passphraseSearch{}
+		wait.Sleep(ctx, wait.ComputeBackoff(minRetryDelay, passphraseTimeout, failureCount))
 	}
+}
+
+// update gives input to the next attempt, and returns the latest outcome.
+func (f *passphraseFinder) update(input Input) passphraseSearch {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.input = input
 	return f.search
 }
 
 // runAttempt reports whether the search has ended.
 func (f *passphraseFinder) runAttempt(ctx context.Context) bool {
 	f.mutex.Lock()
-	settings, previous := f.settings, f.search
-	f.prover.storeAddresses = f.storeAddresses
+	input, previous := f.input, f.search
 	f.mutex.Unlock()
-	search := passphraseSearch{identityFailure: identityFailure{since: cmp.Or(previous.since, time.Now())}}
-	var verifiedCheckpoint chain.Sequence
-	if isClosed(f.survey.done) {
-		verifiedCheckpoint = f.survey.findVerifiedCheckpoint(&f.survey.anchors)
-	}
-	isExpired := time.Since(search.since) >= settings.TransientTimeout
-	f.askSources(ctx, &settings, &search, isExpired)
+	f.prover.storeAddresses = input.StoreAddresses
+	search := passphraseSearch{Failure: Failure{Since: cmp.Or(previous.Since, time.Now())}}
+	isExpired := time.Since(search.Since) >= input.Settings.TransientTimeout
+	f.askSources(ctx, &input.Settings, &search, isExpired)
 	if ctx.Err() != nil {
 		return true
 	}
-	if failure, ok := errors.AsType[*mirror.NoGoodCopyError](search.err); ok && (isExpired || !failure.Failure.HasAnswer(protocol.AnswerTransient)) {
-		search.block = &scheduler.Block{Cause: protocol.OutcomeNoGoodCopy, Message: failure.Error(), File: new(failure.Failure), Since: search.since}
-		search.block.File.VerifiedCheckpoint = verifiedCheckpoint
+	if failure, ok := errors.AsType[*mirror.NoGoodCopyError](search.Err); ok && (isExpired || !failure.Failure.HasAnswer(protocol.AnswerTransient)) {
+		search.Block = &scheduler.Block{Cause: protocol.OutcomeNoGoodCopy, Message: failure.Error(), File: new(failure.Failure), Since: search.Since}
+		search.Block.File.VerifiedCheckpoint = input.VerifiedCheckpoint
 	}
-	if search.err != nil {
-		search.err = fmt.Errorf("the network passphrase is not known: %w", search.err)
-		if previous.err == nil || previous.err.Error() != search.err.Error() {
-			slog.Warn("waiting for the network passphrase", "error", search.err)
+	if search.Err != nil {
+		search.Err = fmt.Errorf("the network passphrase is not known: %w", search.Err)
+		if previous.Err == nil || previous.Err.Error() != search.Err.Error() {
+			slog.Warn("waiting for the network passphrase", "error", search.Err)
 		}
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.search = search
-	return search.err == nil
+	return search.Err == nil
 }
 
 // askSources asks the trusted network, or else takes the candidate that an anchored ledger proves.
 func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.NodeSettings, search *passphraseSearch, isExpired bool) {
 	isNetworkDown := false
 	if len(settings.NetworkURLs) > 0 {
-		search.party = protocol.PartyTrust
-		search.passphrase, isNetworkDown, search.err = f.askNetwork(ctx, settings.NetworkURLs)
-		if _, search.isFinal = errors.AsType[*tip.MixedNetworksError](search.err); search.err == nil || search.isFinal || len(f.prover.anchors) == 0 {
+		search.Party = protocol.PartyTrust
+		search.passphrase, isNetworkDown, search.Err = f.askNetwork(ctx, settings.NetworkURLs)
+		if _, search.IsFinal = errors.AsType[*tip.MixedNetworksError](search.Err); search.Err == nil || search.IsFinal || len(f.prover.anchors) == 0 {
 			return
 		}
 	}
-	search.party = protocol.PartyMirror
-	if search.err = f.survey.pool.Configure(mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout}); search.err != nil {
+	search.Party = protocol.PartyMirror
+	if search.Err = f.options.Pool.Configure(mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout}); search.Err != nil {
 		return
 	}
 	var proof *passphraseProof
 	clonedLedger := f.prover.clonedLedger
-	if proof, search.err = f.prover.findProof(ctx); search.err != nil {
+	if proof, search.Err = f.prover.findProof(ctx); search.Err != nil {
 		if f.prover.clonedLedger > clonedLedger {
-			search.since = time.Now() // A clone source is still syncing toward the anchor.
+			search.Since = time.Now() // A clone source is still syncing toward the anchor.
 		}
 		if proof = f.prover.findSignatureProof(ctx); proof != nil {
 			if search.passphrase, _ = f.findCandidate(ctx, proof.matches); search.passphrase != "" {
-				search.err = nil
+				search.Err = nil
 			}
 		}
 		return
 	}
 	var outages []protocol.MirrorAnswer
 	if search.passphrase, outages = f.findCandidate(ctx, proof.matches); search.passphrase == "" {
-		search.isFinal = len(outages) == 0 && !isNetworkDown
-		search.err = fmt.Errorf("no mirror's state file names the passphrase that ledger %d of the trusted chain was closed with; set --network-passphrase", proof.ledger)
+		search.IsFinal = len(outages) == 0 && !isNetworkDown
+		search.Err = fmt.Errorf("no mirror's state file names the passphrase that ledger %d of the trusted chain was closed with; set --network-passphrase", proof.ledger)
 		if isExpired {
 			search.setRootFileBlock(archive.RootStatePath, outages)
 		}
@@ -154,11 +139,12 @@ func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.No
 
 // askNetwork returns the network's passphrase. If an endpoint that answers has none, its newest checkpoint becomes the anchor.
 func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passphrase string, isDown bool, err error) {
-	client, err := f.relays.newClient(urls)
+	client, err := tip.NewClient(urls...)
 	if err != nil {
 		return "", true, err
 	}
 	defer client.Close()
+	client.SetRelays(f.options.Relays)
 	passphraseContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
 	if passphrase, err = client.GetPassphrase(passphraseContext); err == nil {
@@ -166,7 +152,7 @@ func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passp
 	}
 	ctx, cancel = context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
-	_, checkpoint, tipError := fetchTip(ctx, client, 0)
+	_, checkpoint, tipError := client.FetchTip(ctx, 0)
 	if len(f.prover.anchors) == 0 && checkpoint.Ledger > 0 {
 		f.prover.anchors = []chain.Anchor{checkpoint}
 	}
@@ -181,7 +167,7 @@ func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passp
 	stateContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
 	request := mirror.Request{File: archive.File{Category: archive.CategoryHistory, Checkpoint: chain.CheckpointLedgers - 1}, IsOptional: true, IsUnproven: true}
-	_, err := f.survey.pool.Fetch(stateContext, request, func(content io.Reader) error {
+	_, err := f.options.Pool.Fetch(stateContext, request, func(content io.Reader) error {
 		data, err := archive.ReadStateFile(content)
 		if err != nil {
 			return err
@@ -201,7 +187,7 @@ func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passp
 	rootContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
 	outages = listTransientAnswers("the mirrors", err)
-	for _, root := range f.survey.pool.GetRootStates(rootContext, false) {
+	for _, root := range f.options.Pool.GetRootStates(rootContext, false) {
 		if root.State != nil && matches(root.State.NetworkPassphrase) {
 			return root.State.NetworkPassphrase, nil
 		}
@@ -232,5 +218,5 @@ func listTransientAnswers(url string, err error) []protocol.MirrorAnswer {
 	return slices.DeleteFunc(slices.Clone(failure.Failure.Answers), func(answer protocol.MirrorAnswer) bool { return answer.Kind != protocol.AnswerTransient })
 }
 
-// isDefiniteAnswer reports whether err is nil, or says that no mirror has a good copy and none failed transiently.
-func isDefiniteAnswer(err error) bool { return len(listTransientAnswers("", err)) == 0 }
+// IsDefiniteAnswer reports whether err is nil, or says that no mirror has a good copy and none failed transiently.
+func IsDefiniteAnswer(err error) bool { return len(listTransientAnswers("", err)) == 0 }
