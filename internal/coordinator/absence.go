@@ -8,9 +8,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// absenceDelay is how long a process is absent before that is an error. It outlasts a restart.
-const absenceDelay = 5 * time.Second
-
 // absenceSet holds, by the message of its error, when each present absence began.
 type absenceSet map[string]time.Time
 

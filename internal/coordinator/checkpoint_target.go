@@ -3,11 +3,12 @@ package coordinator
 import (
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
 // checkpointGrace is how long a new checkpoint may be missing from a node that becomes synced.
-const checkpointGrace = 5 * time.Second
+const checkpointGrace = httpclient.StallTimeout / 2
 
 // checkpointTarget tracks the target of a node that advances by whole checkpoints. If a checkpoint takes
 // longer to store than the next takes to close, the watermark keeps pace but never equals the target.

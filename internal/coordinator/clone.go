@@ -195,7 +195,7 @@ func (h *hub) hasOnlyBackups() bool {
 func (l *leader) updateFoundSegments(now time.Time) (isWaiting bool) {
 	c, planner := &l.clone, l.prefix.clones
 	needsDigest := planner.NeedsFoundDigest(l.storeList)
-	if needsDigest && now.Sub(c.digestRequestTime) > digestRequestInterval && l.stores.requestRunningDigest(l.options.ContentDigest.Ledger) {
+	if needsDigest && now.Sub(c.digestRequestTime) > replyTimeout && l.stores.requestRunningDigest(l.options.ContentDigest.Ledger) {
 		c.digestRequestTime = now
 	}
 	c.startTime = cmp.Or(c.startTime, now)

@@ -16,7 +16,7 @@ const (
 	// rowCheckWindow is how many aligned ranges beyond the stitched ones are checked at once.
 	rowCheckWindow = 512
 	// rowCheckTimeout is when a check without a result is requested again.
-	rowCheckTimeout = 2 * time.Second
+	rowCheckTimeout = 2 * replyTimeout
 )
 
 // rowChecks holds a segment whose pending merges an earlier release cloned without a proof back, until a store has compared its rows

@@ -11,9 +11,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// digestRequestInterval separates the requests for the running digest that no receipt has.
-const digestRequestInterval = time.Second
-
 // digestCheck compares the stitched ledgers with the configured content digest. Each leadership
 // repeats it from the stored segments. The zero value has no digest and holds nothing back.
 type digestCheck struct {
@@ -54,7 +51,7 @@ func (l *leader) checkContentDigest(now time.Time) error {
 	case ledger == stitched.Ledger && ledger == l.getTarget() && l.network == nil:
 		c.actual = stitched.ContentDigest
 	default:
-		if now.Sub(c.requestTime) > digestRequestInterval && l.stores.requestRunningDigest(ledger) {
+		if now.Sub(c.requestTime) > replyTimeout && l.stores.requestRunningDigest(ledger) {
 			c.requestTime = now
 		}
 		return nil

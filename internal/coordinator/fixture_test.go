@@ -37,7 +37,7 @@ const (
 	// quietDuration is how long a test watches for something that must not happen.
 	quietDuration = 500 * time.Millisecond
 	// lateDuration outlasts every grace period of a leader.
-	lateDuration = unknownStoreGrace + time.Second
+	lateDuration = absenceDelay + time.Second
 
 	testPort      = 1
 	testDirectory = "/data"

@@ -3,11 +3,11 @@ package coordinator
 import (
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -18,7 +18,7 @@ const (
 	// A chain with fewer samples than minInputSamples is synced before they matter.
 	minInputSamples         = 8
 	maxParallelSizeRequests = 16
-	inputSizesTimeout       = 30 * time.Second
+	inputSizesTimeout       = 3 * httpclient.StallTimeout
 )
 
 // measureInput estimates the work of the chain from the sizes of the transactions files at the survey's samples.

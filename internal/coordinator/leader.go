@@ -18,12 +18,9 @@ import (
 )
 
 const (
-	tickInterval = 50 * time.Millisecond
 	// idleFactor is the pause after a step as a multiple of its duration. It
 	// bounds the share of a core that steps take, whatever the rate of events.
 	idleFactor = 2
-	// flushTimeout is how long the end of a leadership waits for its own disk.
-	flushTimeout = time.Second
 )
 
 // leader is one leadership. Its parts own their state, and step passes data between them.
@@ -174,7 +171,7 @@ func (l *leader) startOwnReplica() (stop func()) {
 		close(stopping)
 		select {
 		case <-done:
-		case <-time.After(flushTimeout):
+		case <-time.After(replyTimeout):
 		}
 	}
 }

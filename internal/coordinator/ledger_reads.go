@@ -9,9 +9,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// ledgerReadTimeout is when a query without an answer is sent again.
-const ledgerReadTimeout = time.Second
-
 // ledgerReads holds the queries for the hashes of ledgers within segments, which no receipt has.
 type ledgerReads struct {
 	byQuery map[protocol.LedgerQuery]*ledgerRead
@@ -72,7 +69,7 @@ func (s *storeSet) requestLedgerReads(now time.Time) {
 		switch {
 		case p.table.GetSegment(query.Segment.Range) == nil || !isAnchor && query.Ledger < p.getStitchedLedger():
 			delete(p.ledgerReads.byQuery, query)
-		case read.answer == nil && now.Sub(read.requestTime) > ledgerReadTimeout:
+		case read.answer == nil && now.Sub(read.requestTime) > replyTimeout:
 			read.requestTime, read.hasTimedOut = now, !read.requestTime.IsZero()
 			for name, store := range s.members {
 				if store.Condition == inventory.Connected && p.table.HasCopy(store.Store, query.Segment.Range) {

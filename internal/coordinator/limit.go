@@ -8,7 +8,7 @@ import (
 )
 
 // limitWindow is the time constant over which waits are compared.
-const limitWindow = 10 * time.Second
+const limitWindow = 40 * protocol.HeartbeatInterval
 
 // limitMeter finds what the chunks have recently spent most of their time on. The zero value knows nothing.
 type limitMeter struct {

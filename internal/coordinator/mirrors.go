@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -15,7 +16,7 @@ import (
 const maxListedFiles = 2 * protocol.MaxRejectedFiles
 
 // outageDelay is how long every mirror fails before status reports that none answers.
-const outageDelay = 3 * time.Second
+const outageDelay = httpclient.StallTimeout * 3 / 10
 
 // minFailingErrors is how many errors without a completed file mark a mirror that still sends bytes.
 const minFailingErrors = 3

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/chain"
@@ -17,12 +18,12 @@ import (
 
 const (
 	// The follower polls for ledgers itself; the leader needs the tip only for the target and for anchors.
-	pollInterval   = time.Second
-	healthInterval = 5 * time.Second
+	pollInterval   = httpclient.StallTimeout / 10
+	healthInterval = httpclient.StallTimeout / 2
 	// networkDownDelay is how long polls fail before the lag is unknown and chunks take over from the follower.
-	networkDownDelay = 4 * time.Second
+	networkDownDelay = 4 * pollInterval
 	// evidenceLifetime is how long an answer shows that the node knows the tip. It outlasts a call that waits for a rate limit.
-	evidenceLifetime = 15 * time.Second
+	evidenceLifetime = httpclient.StallTimeout * 3 / 2
 	// frozenTipDelay is how long a tip that has moved before may stand still. Stellar RPC calls itself unhealthy after the same time.
 	frozenTipDelay = 30 * time.Second
 )

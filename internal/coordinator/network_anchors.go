@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/replication"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
@@ -16,7 +17,7 @@ import (
 )
 
 // anchorResetInterval is how long a leadership that began by discarding anchors waits before it does so again.
-const anchorResetInterval = time.Minute
+const anchorResetInterval = httpclient.LongStallTimeout
 
 var (
 	errNetworkChanged = fmt.Errorf("%w: the network endpoints have changed", errRestart)

@@ -13,7 +13,7 @@ import (
 )
 
 // progressInterval is how often the progress is measured.
-const progressInterval = 200 * time.Millisecond
+const progressInterval = 4 * tickInterval
 
 // maxMeasurementGap is the time between two measurements above which the process counts as paused.
 const maxMeasurementGap = 5 * progressInterval

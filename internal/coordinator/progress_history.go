@@ -4,13 +4,16 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
 	// rateWindow is the shortest time over which a rate is measured.
-	rateWindow = 3 * time.Second
+	rateWindow = 12 * protocol.HeartbeatInterval
 	// stallTimeout is how long nothing may advance before the sync counts as stalled.
-	stallTimeout = 5 * time.Second
+	stallTimeout = httpclient.StallTimeout / 2
 	// maxProgressSamples bounds progressHistory.samples.
 	maxProgressSamples = 512
 )

@@ -9,9 +9,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// quorumLossDelay is how long the quorum is lost before that is the reason for a refusal. It outlasts an election.
-const quorumLossDelay = 3 * time.Second
-
 // watchMember follows the member's status until ctx ends.
 func (s *server) watchMember(ctx context.Context) {
 	var elected consensus.Status
@@ -47,13 +44,13 @@ func (s *server) applyMemberStatus(status *consensus.Status) {
 	}
 }
 
-// checkQuorum returns a refusal that names the absent members, once the quorum has been lost for quorumLossDelay.
+// checkQuorum returns a refusal that names the absent members, once the quorum has been lost for failoverDelay.
 func (s *server) checkQuorum() error {
 	s.stateMutex.Lock()
 	lossTime := s.quorumLossTime
 	s.stateMutex.Unlock()
 	status, _ := s.member.GetStatus()
-	if status.HasQuorum || lossTime.IsZero() || time.Since(lossTime) < quorumLossDelay {
+	if status.HasQuorum || lossTime.IsZero() || time.Since(lossTime) < failoverDelay {
 		return nil
 	}
 	if halt := s.replica.GetContents().Summary.LastHalt; halt.Message != "" {

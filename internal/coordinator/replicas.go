@@ -165,7 +165,7 @@ func (s *replicaSet) addAnchors(anchors []chain.Anchor) {
 // isSettled reports whether a new leader has fetched what the members hold beyond its own replica, or has waited for long enough.
 func (s *replicaSet) isSettled(now time.Time, storeCount int, hasSummary bool) bool {
 	age := now.Sub(s.startTime)
-	if age >= unknownStoreGrace {
+	if age >= absenceDelay {
 		return true
 	}
 	for _, sessions := range []map[string]*replicaSession{s.stores, s.coordinators} {

@@ -9,10 +9,7 @@ import (
 
 // A leader that lacks stores or workers cannot tell whether they are down or reach only another coordinator.
 // So it resigns, which interrupts status briefly, and waits four times as long before each further resignation.
-const (
-	minResignationDelay = 3 * time.Second
-	maxResignationDelay = 10 * time.Minute
-)
+const maxResignationDelay = 10 * time.Minute
 
 // checkReachability returns an error that ends the term if another coordinator should try to lead.
 func (l *leader) checkReachability(now time.Time) error {
@@ -27,7 +24,7 @@ func (l *leader) checkReachability(now time.Time) error {
 	if l.shortageTime.IsZero() {
 		l.shortageTime = now
 	}
-	delay := wait.ComputeBackoff(minResignationDelay, maxResignationDelay, 2*l.resignationCount+1)
+	delay := wait.ComputeBackoff(failoverDelay, maxResignationDelay, 2*l.resignationCount+1)
 	if now.Sub(l.shortageTime) < delay {
 		return nil
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // peerSilenceTimeout ends the session of a paused or cut-off worker or store.
-const peerSilenceTimeout = 4 * time.Second
+const peerSilenceTimeout = 4 * replyTimeout
 
 var (
 	errPeerSilent = errors.New("no report within " + peerSilenceTimeout.String())

@@ -8,12 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/consensus"
 	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/wire/protocol"
 )
 
 // reportableWait is how long a request waits for a leader that cannot report yet, before it gets the cause.
-const reportableWait = 1500 * time.Millisecond
+const reportableWait = consensus.FailureTimeout + protocol.HeartbeatInterval
 
 // errRecordNotAdopted makes the caller try again.
 var errRecordNotAdopted = errors.New("the leader has not adopted the committed watermark yet")

@@ -14,9 +14,8 @@ import (
 
 const (
 	// A leader starts to work once half of the stores are connected and the others have had this
-	// long to follow. Neither decides a watermark. After unknownStoreGrace it works with any number.
-	storeGrace        = 300 * time.Millisecond
-	unknownStoreGrace = 5 * time.Second
+	// long to follow. Neither decides a watermark. After absenceDelay it works with any number.
+	storeGrace = protocol.HeartbeatInterval + tickInterval
 
 	// By default a store may be away for as long as a copy of its data would take, within these bounds.
 	// A restart then never costs more than it saves.
@@ -192,7 +191,7 @@ func (s *storeSet) getDefaultTimeout(store *member) time.Duration {
 // isSettled reports whether a new leader knows enough of the stores to work.
 func (s *storeSet) isSettled(now time.Time) bool {
 	age := now.Sub(s.startTime)
-	isWithinGrace := age < unknownStoreGrace
+	isWithinGrace := age < absenceDelay
 	// Without the inventories, status would list the stitched ledgers as unavailable.
 	needsInventories := s.hasIdentity() && (isWithinGrace || !s.prefix.unavailable.IsEmpty())
 	connectedCount := 0
@@ -201,7 +200,7 @@ func (s *storeSet) isSettled(now time.Time) bool {
 		if !session.canSendInventory() {
 			continue
 		}
-		if store.Condition == inventory.Lost && now.Sub(session.startTime) > unknownStoreGrace {
+		if store.Condition == inventory.Lost && now.Sub(session.startTime) > absenceDelay {
 			continue // Its inventory is overdue.
 		}
 		if needsInventories && store.Condition != inventory.Connected {

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// summaryInterval limits how often the summary is saved while the node works. After an event it is saved within minSummaryInterval.
-	summaryInterval    = 5 * time.Second
-	minSummaryInterval = protocol.HeartbeatInterval
+	// summaryInterval limits how often the summary is saved while the node works. After an event it is saved within a heartbeat.
+	summaryInterval = 20 * protocol.HeartbeatInterval
 	// maxAbsentStats bounds the statistics of workers without a session. A worker's default name changes with each start.
 	maxAbsentStats = 2048
 	workerPrefix   = "worker "
@@ -79,7 +78,7 @@ func (l *leader) updateSummary(now time.Time) {
 	}
 	interval := summaryInterval
 	if events != l.summary.checkedEvents {
-		interval = minSummaryInterval
+		interval = protocol.HeartbeatInterval
 	}
 	if now.Sub(l.summary.checkTime) >= interval {
 		l.summary.checkTime = now

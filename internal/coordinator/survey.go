@@ -8,11 +8,11 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/source/trust"
@@ -26,7 +26,7 @@ const (
 	// From minRefinedChunks expected workers, a second round samples the boundaries of their chunks.
 	minRefinedChunks = 64
 	// surveyTimeout is when scheduling starts with the samples that have arrived.
-	surveyTimeout = 3 * time.Second
+	surveyTimeout = httpclient.StallTimeout * 3 / 10
 	// stragglerShare is the share of the samples that a survey does not wait for.
 	stragglerShare = 0.1
 )

@@ -11,7 +11,6 @@ import (
 // With these limits the timeline spans the whole leadership, or its last 12 hours.
 const (
 	maxTimelineSamples  = 360
-	minTimelineInterval = 250 * time.Millisecond
 	maxTimelineInterval = 2 * time.Minute
 )
 
@@ -24,7 +23,7 @@ type timeline struct {
 // addSample appends sample unless it follows the last one too closely. When
 // the timeline is full it doubles the interval, or drops the oldest sample.
 func (t *timeline) addSample(sample protocol.TimelineSample) {
-	t.interval = max(t.interval, minTimelineInterval)
+	t.interval = max(t.interval, protocol.HeartbeatInterval)
 	switch count := len(t.samples); {
 	case count > 0 && sample.Time.Sub(t.samples[count-1].Time) < t.interval:
 		return

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -16,14 +17,14 @@ import (
 
 const (
 	// SourceTimeout is how long replay waits for a source that does not answer, if a mirror can replace it.
-	SourceTimeout = 10 * time.Second
-	minRetryDelay = 250 * time.Millisecond
-	maxRetryDelay = 30 * time.Second
+	SourceTimeout = httpclient.StallTimeout
+	minRetryDelay = protocol.HeartbeatInterval
+	maxRetryDelay = 3 * httpclient.StallTimeout
 	// maxBlockingRetryDelay replaces maxRetryDelay for the lowest needed range, which blocks the watermark.
 	// Each attempt downloads its range, so only that one polls for a repair of the source.
-	maxBlockingRetryDelay = 2 * time.Second
+	maxBlockingRetryDelay = 8 * minRetryDelay
 	// reportGrace is how long a store may take to report the segments of a finished request.
-	reportGrace = 2 * time.Second
+	reportGrace = 8 * protocol.HeartbeatInterval
 	// FoundSourceName is the provenance of segments that a store found in its new directory.
 	FoundSourceName = "data directory"
 )

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -16,9 +17,9 @@ const (
 	coresPerLargeRequest = 2
 	// stallTimeout is how long a worker's requests may show no progress before they are
 	// offered to others. It exceeds the time after which a worker gives up on a source.
-	stallTimeout = 15 * time.Second
+	stallTimeout = httpclient.StallTimeout * 3 / 2
 	// maxWorkerDelay bounds the backoff of a worker whose requests fail.
-	maxWorkerDelay = 2 * time.Second
+	maxWorkerDelay = 8 * minRetryDelay
 )
 
 // worker is a connected worker.

@@ -14,6 +14,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/network"
 
 	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -23,7 +24,7 @@ import (
 )
 
 // passphraseTimeout bounds one request, so that a silent source does not prevent the next.
-const passphraseTimeout = 5 * time.Second
+const passphraseTimeout = httpclient.StallTimeout / 2
 
 // minRetryDelay is the first delay after a failed attempt.
 const minRetryDelay = protocol.HeartbeatInterval / 2

@@ -16,8 +16,8 @@ const (
 	maxCopiesInFlight = 32
 	// A failed copy keeps its slot for minCopyBackoff, which bounds the rate of a store's
 	// failures. Its segment waits longer each time, so that others get the slot.
-	minCopyBackoff = time.Second
-	maxCopyBackoff = time.Minute
+	minCopyBackoff = 4 * protocol.HeartbeatInterval
+	maxCopyBackoff = 60 * minCopyBackoff
 	// failureLifetime is how long a store's failures lower its rank. It exceeds the interval between two attempts.
 	failureLifetime = 5 * maxCopyBackoff
 )

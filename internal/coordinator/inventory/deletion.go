@@ -8,15 +8,16 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // A copy may have been damaged since it was written, so the copies that stay are reread before another is given up.
 const (
 	// maxVerifications is for one store. A failed verification keeps its slot for verificationBackoff.
 	maxVerifications    = 16
-	verificationBackoff = 5 * time.Second
+	verificationBackoff = 20 * protocol.HeartbeatInterval
 	// verificationLifetime is how long the results for a segment count after the last has arrived.
-	verificationLifetime = 10 * time.Second
+	verificationLifetime = 2 * verificationBackoff
 )
 
 // SetReported sets the ledger up to which the stores are told which segments are stitched.

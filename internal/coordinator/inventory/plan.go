@@ -12,7 +12,7 @@ import (
 
 const (
 	// uploadGrace is how long a new segment's other uploads may take before it is copied.
-	uploadGrace = time.Second
+	uploadGrace = 4 * protocol.HeartbeatInterval
 	// maxPlannedRanges and maxUrgentRanges bound the work of one Plan call.
 	maxPlannedRanges = 1024
 	maxUrgentRanges  = 128
