@@ -16,7 +16,8 @@ func TestChangingCapsByNameKeepsTheCredentials(t *testing.T) {
 		request := &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: getMirrorName(url) + "/", MaxConcurrency: 8}}
 		settings, err := changeTestSettings(buildSeededSettings(new(protocol.Record), &options), request, 1)
 		requireNoError(t, err)
-		if expected, actual := []protocol.MirrorConfig{{URL: url, MaxConcurrency: 8, IsAdded: true}}, settings.Mirrors; !slices.Equal(expected, actual) {
+		expected := []protocol.MirrorConfig{{URL: url, MaxConcurrency: 8, IsAdded: true}}
+		if actual := settings.Mirrors; !slices.Equal(expected, actual) {
 			t.Errorf("expected %+v, actual %+v", expected, actual)
 		}
 		if messages := listDifferences(&settings, &options); len(messages) != 1 || len(listIgnoredKeys(&settings, &options)) > 0 {

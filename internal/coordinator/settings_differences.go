@@ -20,7 +20,8 @@ func listIgnoredKeys(settings *protocol.NodeSettings, options *Options) (message
 	compare("publish_grace", options.PublishGrace != 0, options.PublishGrace, settings.PublishGrace)
 	compare("store_timeout", options.StoreTimeout != 0, options.StoreTimeout, settings.StoreTimeout)
 	for _, config := range options.Mirrors {
-		if index := findMirror(settings.Mirrors, config.URL); index >= 0 && !settings.Mirrors[index].IsAdded && settings.Mirrors[index] != config {
+		index := findMirror(settings.Mirrors, config.URL)
+		if index >= 0 && !settings.Mirrors[index].IsAdded && settings.Mirrors[index] != config {
 			messages = append(messages, fmt.Sprintf("mirror %s has other caps or credentials in the configuration of %s than in the node; "+
 				"to change them, run 'ledgersync settings apply'", getMirrorName(config.URL), options.Name))
 		}
@@ -41,7 +42,8 @@ func listDifferences(settings *protocol.NodeSettings, options *Options) []string
 	compare := func(key string, configured, actual []protocol.MirrorConfig, getName func(string) string) {
 		for _, config := range actual {
 			if findMirror(configured, config.URL) < 0 {
-				messages = append(messages, fmt.Sprintf("the node has %s %s, which the configuration of %s lacks", key, getName(config.URL), options.Name))
+				messages = append(messages, fmt.Sprintf("the node has %s %s, which the configuration of %s lacks",
+					key, getName(config.URL), options.Name))
 			}
 		}
 		for _, config := range configured {

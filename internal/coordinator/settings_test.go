@@ -71,7 +71,8 @@ func TestChangedConfigurationIsListedUntilItIsApplied(t *testing.T) {
 		requireNoError(t, n.administer(protocol.AdminRequest{ApplySettings: n.options.getSettings()}))
 		n.waitForTarget(575)
 		status = n.requireWatermark(0)
-		if len(status.SettingsDifferences) > 0 || len(status.Mirrors) != 2 || status.Replicas != 3 || status.Settings.StoreTimeoutSeconds != 3600 {
+		if len(status.SettingsDifferences) > 0 || len(status.Mirrors) != 2 ||
+			status.Replicas != 3 || status.Settings.StoreTimeoutSeconds != 3600 {
 			t.Fatalf("expected the configured settings and 3 replicas, actual %+v", status)
 		}
 	})

@@ -85,8 +85,11 @@ func (f *passphraseFinder) runAttempt(ctx context.Context) bool {
 	if ctx.Err() != nil {
 		return true
 	}
-	if failure, ok := errors.AsType[*mirror.NoGoodCopyError](search.Err); ok && (isExpired || !failure.Failure.HasAnswer(protocol.AnswerTransient)) {
-		search.Block = &scheduler.Block{Cause: protocol.OutcomeNoGoodCopy, Message: failure.Error(), File: new(failure.Failure), Since: search.Since}
+	failure, hasNoGoodCopy := errors.AsType[*mirror.NoGoodCopyError](search.Err)
+	if hasNoGoodCopy && (isExpired || !failure.Failure.HasAnswer(protocol.AnswerTransient)) {
+		search.Block = &scheduler.Block{
+			Cause: protocol.OutcomeNoGoodCopy, Message: failure.Error(), File: new(failure.Failure), Since: search.Since,
+		}
 		search.Block.File.VerifiedCheckpoint = input.VerifiedCheckpoint
 	}
 	if search.Err != nil {
@@ -107,12 +110,14 @@ func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.No
 	if len(settings.NetworkURLs) > 0 {
 		search.Party = protocol.PartyTrust
 		search.passphrase, isNetworkDown, search.Err = f.askNetwork(ctx, settings.NetworkURLs)
-		if _, search.IsFinal = errors.AsType[*tip.MixedNetworksError](search.Err); search.Err == nil || search.IsFinal || len(f.prover.anchors) == 0 {
+		_, search.IsFinal = errors.AsType[*tip.MixedNetworksError](search.Err)
+		if search.Err == nil || search.IsFinal || len(f.prover.anchors) == 0 {
 			return
 		}
 	}
 	search.Party = protocol.PartyMirror
-	if search.Err = f.options.Pool.Configure(mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout}); search.Err != nil {
+	search.Err = f.options.Pool.Configure(mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout})
+	if search.Err != nil {
 		return
 	}
 	var proof *passphraseProof
@@ -131,7 +136,8 @@ func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.No
 	var outages []protocol.MirrorAnswer
 	if search.passphrase, outages = f.findCandidate(ctx, proof.matches); search.passphrase == "" {
 		search.IsFinal = len(outages) == 0 && !isNetworkDown
-		search.Err = fmt.Errorf("no mirror's state file names the passphrase that ledger %d of the trusted chain was closed with; set --network-passphrase", proof.ledger)
+		search.Err = fmt.Errorf("no mirror's state file names the passphrase that ledger %d of the trusted chain was closed with; "+
+			"set --network-passphrase", proof.ledger)
 		if isExpired {
 			search.setRootFileBlock(archive.RootStatePath, outages)
 		}

@@ -207,7 +207,8 @@ func (p *passphraseProver) fetchRecords(ctx context.Context, ledgers []chain.Led
 	ctx, stall := httpclient.StartStallTimer(ctx, passphraseTimeout)
 	defer stall.Stop()
 	request := mirror.Request{File: archive.File{Category: category, Checkpoint: ledgers[0].Sequence.Checkpoint()}, IsOptional: true, IsUnproven: true}
-	_, err := p.options.Pool.Fetch(activity.WithObserver(ctx, stall.Reset), request, func(content io.Reader) error { return read(content, ledgers) })
+	ctx = activity.WithObserver(ctx, stall.Reset)
+	_, err := p.options.Pool.Fetch(ctx, request, func(content io.Reader) error { return read(content, ledgers) })
 	return err == nil
 }
 

@@ -9,7 +9,8 @@ import (
 )
 
 func TestSizeSearchHaltsOnDefiniteAnswersOrAfterTheTimeout(t *testing.T) {
-	for err, isDefinite := range map[error]bool{nil: false, os.ErrDeadlineExceeded: false, os.ErrNotExist: true, clonesource.ErrWrongData: true} {
+	cases := map[error]bool{nil: false, os.ErrDeadlineExceeded: false, os.ErrNotExist: true, clonesource.ErrWrongData: true}
+	for err, isDefinite := range cases {
 		search := backupSizeSearch{startTime: time.Now().Add(-time.Minute)}
 		if index := search.addSource("s3://backup"); err != nil {
 			search.recordFailure(index, err)
