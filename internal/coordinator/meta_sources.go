@@ -41,7 +41,8 @@ func checkRestoredMetaSource(source, requested protocol.MirrorConfig) error {
 func checkMetaSourceRemains(engineName string, isHalted bool, previous, next *protocol.NodeSettings) error {
 	sources := previous.MetaSources
 	if engine.RequiresMetaSource(engineName) && !isHalted && len(sources) > 0 && len(next.MetaSources) == 0 {
-		return fmt.Errorf("%s is the only meta source, and the engine %s requires one; add another to meta_source first", datalake.GetName(sources[0].URL), engineName)
+		return fmt.Errorf("%s is the only meta source, and the engine %s requires one; "+
+			"replace it in meta_source, and run 'ledgersync settings apply'", datalake.GetName(sources[0].URL), engineName)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func listIgnoredKeys(settings *protocol.NodeSettings, options *Options) (message
 	}
 	if len(options.MetaSources) > 0 && len(settings.MetaSources) == 0 {
 		messages = append(messages, fmt.Sprintf("the node uses no meta source of the configuration of %s; "+
-			"correct the configuration, or run 'ledgersync mirror add --no-check URL' to use one", options.Name))
+			"correct the configuration, or run 'ledgersync settings apply'", options.Name))
 	}
 	return messages
 }
