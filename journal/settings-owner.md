@@ -43,4 +43,4 @@ What did go is the assumed size with its confirmation: an unknown size is zero, 
 | `TestChangingCapsByNameKeepsTheCredentials` | Rotated credentials in the configuration | Still an error for a configured mirror. For one that a command has changed, it is a difference |
 | `TestConfigurationThatOverflowsTheRecordIsRefused` | Oversized sources | The same, through `settings apply` and the flags of `sync` |
 | `TestContradictedSegmentSizeIsNeverConfirmed` | A step or a store follows a contradicted size | The same two events, through `updateIdentity` |
-| Tests and two scripts that gave a node its endpoint or mirror by a restart | None | They use `settings set`, or the flag of `sync` |
+| Tests and scripts that gave a node its endpoint or mirror by a restart | None | They use `settings set`, or the flag of `sync` |

@@ -46,7 +46,7 @@ def check():
     node.require_synced(90)
     node.stop("coordinator-0")
     network.send_signal(signal.SIGCONT)
-    node.start("coordinator-0", flags=["--network", network.url])
+    node.start("coordinator-0", flags=["--network", network.url, "--min-settings-revision", "1000"])
     require(wait_until(lambda: node.get_status().get("watermark", 0) >= FULL_RANGE[1], 60, 0.002), "the node does not follow the network")
     node.processes["worker-0"].send_signal(signal.SIGSTOP)  # It extends the time until the full segment is uploaded.
     require(FULL_RANGE not in list_segment_ranges(node.directory / "store-0"), "the full segment was uploaded before the pause")

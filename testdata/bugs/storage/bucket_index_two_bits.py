@@ -45,14 +45,14 @@ def check():
         node.kill("c0", "w0")
 
     def start_network(close_interval):
-        arguments = ["sim", "network", "--data", chain, "--publish", published, "--close-interval", close_interval, "--retention", 100000, "--listen", f"127.0.0.1:{network_port}", "--min-settings-revision", "1000"]
+        arguments = ["sim", "network", "--data", chain, "--publish", published, "--close-interval", close_interval, "--retention", 100000, "--listen", f"127.0.0.1:{network_port}"]
         process = spawn_process([BINARY, *arguments], published / "network.log")
         require(wait_until(lambda: send_request(get_local_url(network_port, "/"), timeout_seconds=12)[0], 30), "the network does not answer")
         return process
 
     slow_network = start_network("1s")  # The flips must precede the ledger that changes a hidden record.
     for node in nodes:
-        node.extra_flags["c"] = ["--network", f"http://127.0.0.1:{network_port}"]
+        node.extra_flags["c"] = ["--network", f"http://127.0.0.1:{network_port}", "--min-settings-revision", "1000"]
         node.start("c0", "w0")
     damaged, reference = nodes
     require(damaged.wait_for_status(lambda status: status["watermark"] > tip, 30), "the node does not follow")
