@@ -33,6 +33,9 @@ The plan was to find the passphrase and the segment size before a coordinator jo
 
 What did go is the assumed size with its confirmation: an unknown size is zero, and an identity is committed only by a leadership that was built with its size.
 
+The simulator found a search that had not ended 45 s after an outage, with one mirror that answers half of the requests with 503. A proof needs three files in a row, each was asked for once, and a failure
+moved on to the next checkpoint. A results or transactions file is now retried while no mirror gives a definite answer. That scenario then passed 6 of 6 runs.
+
 ## Changed tests
 
 | Test | Fault | Now |

@@ -202,13 +202,20 @@ func (p *passphraseProver) findSignatureProof(ctx context.Context) *passphrasePr
 	return p.signatureProof
 }
 
-// fetchRecords asks each mirror once for the file of category, and reports whether read has set its records in ledgers.
+// fetchRecords reports whether read has set the records of the file of category in ledgers. It retries only while no
+// mirror gives a definite answer: a proof needs three files in a row, but no mirror needs to have results.
 func (p *passphraseProver) fetchRecords(ctx context.Context, ledgers []chain.Ledger, category archive.Category, read func(io.Reader, []chain.Ledger) error) bool {
 	ctx, stall := httpclient.StartStallTimer(ctx, passphraseTimeout)
 	defer stall.Stop()
 	request := mirror.Request{File: archive.File{Category: category, Checkpoint: ledgers[0].Sequence.Checkpoint()}, IsOptional: true, IsUnproven: true}
 	ctx = activity.WithObserver(ctx, stall.Reset)
-	_, err := p.options.Pool.Fetch(ctx, request, func(content io.Reader) error { return read(content, ledgers) })
+	verify := func(content io.Reader) error { return read(content, ledgers) }
+	_, err := p.options.Pool.Fetch(ctx, request, verify)
+	failure, hasAnswers := errors.AsType[*mirror.NoGoodCopyError](err)
+	if hasAnswers && len(listTransientAnswers("", err)) == len(failure.Failure.Answers) {
+		request.IsOptional = false
+		_, err = p.options.Pool.Fetch(ctx, request, verify)
+	}
 	return err == nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"regexp"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -113,5 +114,25 @@ func TestThrottledStateFilesHaltThePassphraseSearch(t *testing.T) {
 	isAvailable.Store(true)
 	testutil.WaitUntil(t, "the search finds the passphrase", func() bool {
 		return finder.runAttempt(t.Context()) && finder.search.passphrase == source.Manifest.Passphrase
+	})
+}
+
+func TestTransientErrorsOfARecordFileAreRetriedWithinAnAttempt(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 1023, 1)
+	bubble.Run(t, func(t *bubble.T) {
+		var requestedPaths sync.Map
+		finder := newTestFinder(t, source, func(writer http.ResponseWriter, request *http.Request) {
+			_, isRepeated := requestedPaths.LoadOrStore(request.URL.Path, true)
+			if !isRepeated && regexp.MustCompile("/results/|/transactions/").MatchString(request.URL.Path) {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			http.ServeFile(writer, request, filepath.Join(source.ArchiveDirectory, request.URL.Path))
+		})
+		finder.runAttempt(t.Context())
+		if proof := finder.prover.proof; finder.search.passphrase != source.Manifest.Passphrase || proof == nil || proof.ledger < 960 {
+			t.Fatalf("expected the passphrase from the last checkpoint, actual %+v and the proof %+v", finder.search, proof)
+		}
 	})
 }
