@@ -62,6 +62,7 @@ func ConfineCredentials(request *http.Request, previous []*http.Request) error {
 	request.Header.Del("Referer")
 	if GetOrigin(request.URL) != GetOrigin(previous[0].URL) {
 		request.Header.Del("Authorization")
+		request.Header.Del("X-Amz-Security-Token")
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ func newGoogleSession(ctx context.Context, parameters url.Values) (*googleSessio
 	if emulator != "" && !strings.Contains(emulator, "://") {
 		emulator = "http://" + emulator
 	}
-	tokenClient := &http.Client{Transport: httpclient.NewTransport(), Timeout: setupTimeout}
+	tokenClient := &http.Client{Transport: httpclient.NewTransport(), Timeout: setupTimeout, CheckRedirect: httpclient.RequireSameOrigin}
 	session := &googleSession{
 		isAnonymous: parameters.Has(anonymousParameter) || emulator != "" && !parameters.Has(endpointParameter),
 		userProject: parameters.Get(userProjectParameter), ctx: context.WithValue(context.WithoutCancel(ctx), oauth2.HTTPClient, tokenClient),

@@ -258,3 +258,37 @@ func TestInvalidGoogleURLIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRedirectCarriesNoCredentialToAnotherOrigin(t *testing.T) {
+	g := startGoogleServer(t)
+	g.hasServiceAccount = true
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	t.Setenv("AWS_SESSION_TOKEN", "session")
+	other := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if actual := request.Header.Get("Authorization") + request.Header.Get("X-Amz-Security-Token"); actual != "" {
+			t.Errorf("%s %s: expected no credential, actual %q", request.Method, request.URL, actual)
+		}
+		fmt.Fprint(writer, "<ListBucketResult></ListBucketResult>")
+	}))
+	defer other.Close()
+	redirector := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusTemporaryRedirect))
+	defer redirector.Close()
+	for _, scheme := range []string{"gs", "s3"} {
+		requireNoError(t, openStore(t, scheme+"://bucket?endpoint="+redirector.URL).List(t.Context(), "", func(string, int64) {}))
+	}
+}
+
+func TestRefreshTokenIsNotRedirectedToAnotherOrigin(t *testing.T) {
+	g := startGoogleServer(t)
+	redirector := httptest.NewServer(http.RedirectHandler(g.url+"/token", http.StatusTemporaryRedirect))
+	defer redirector.Close()
+	path := filepath.Join(t.TempDir(), "credentials.json")
+	const format = `{"type": "authorized_user", "client_id": "id", "client_secret": "hidden", "refresh_token": "hidden", "token_uri": %q}`
+	requireNoError(t, os.WriteFile(path, fmt.Appendf(nil, format, redirector.URL), 0o600))
+	t.Setenv("GOOGLE_APPLICATION_CREDENTIALS", path)
+	err := g.open(t, "").List(t.Context(), "", func(string, int64) {})
+	if err == nil || !strings.Contains(err.Error(), "refused a redirect") || strings.Contains(err.Error(), "hidden") {
+		t.Errorf("expected a refused redirect without the secret, actual %v", err)
+	}
+}

@@ -73,6 +73,14 @@ func newHTTPClient() *awshttp.BuildableClient {
 	})
 }
 
+// checkRedirect follows only the redirects that keep the method, as the SDK does, and keeps credentials within their origin.
+func checkRedirect(request *http.Request, previous []*http.Request) error {
+	if code := request.Response.StatusCode; code != http.StatusTemporaryRedirect && code != http.StatusPermanentRedirect {
+		return http.ErrUseLastResponse
+	}
+	return httpclient.ConfineCredentials(request, previous)
+}
+
 // loadSettings reads the SDK's environment variables and files.
 func (s *S3) loadSettings(ctx context.Context) (aws.Config, error) {
 	options := []func(*config.LoadOptions) error{
@@ -111,11 +119,13 @@ func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
 			return nil, err
 		}
 	}
+	// The SDK has added AWS_CA_BUNDLE to the transport. Its own client would send Authorization to another port or to plain HTTP.
+	sender := &http.Client{Transport: settings.HTTPClient.(*awshttp.BuildableClient).GetTransport(), CheckRedirect: checkRedirect}
 	clients.api = s3.NewFromConfig(settings, policy.configureClient, func(options *s3.Options) {
 		if endpoint := s.parameters.Get(endpointParameter); endpoint != "" {
 			options.BaseEndpoint = &endpoint
 		}
-		options.HTTPClient = &httpclient.Client{Sender: settings.HTTPClient, StallTimeout: s.StallTimeout, Breaker: new(httpclient.Breaker)}
+		options.HTTPClient = &httpclient.Client{Sender: sender, StallTimeout: s.StallTimeout, Breaker: new(httpclient.Breaker)}
 		options.UsePathStyle = options.BaseEndpoint != nil
 		options.APIOptions = append(options.APIOptions, addContentMD5, func(stack *middleware.Stack) error {
 			return adaptRequests(stack, session)
