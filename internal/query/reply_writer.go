@@ -254,13 +254,18 @@ func (w *replyWriter) send(data []byte) {
 	}
 }
 
-// trySend is send, but waits for the client at most sendWait.
+// trySend is send, but waits for the client at most sendWait. While other requests wait for memory, that is the limit
+// for all pages of the attempt together, or a client that takes each page just in time would keep the grant to the end.
 func (w *replyWriter) trySend(data []byte) {
 	if w.backlog == nil {
 		w.send(data)
 		return
 	}
+	start := time.Now()
 	w.isBehind = !w.backlog.WriteWithin(w.sendWait, func() { w.send(data) })
+	if w.handler.memory.HasWaitingRequest() {
+		w.sendWait = max(w.sendWait-time.Since(start), time.Nanosecond)
+	}
 }
 
 // takePage returns the content of the page, which is valid until the next write, and empties it.

@@ -221,3 +221,47 @@ func TestSlowLargeBodiesDoNotAbortEachOther(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// steadyClient reads each page in pageTime.
+type steadyClient struct {
+	*httptest.ResponseRecorder
+	pageTime, remainingTime time.Duration
+}
+
+func (c *steadyClient) WriteWithin(timeout time.Duration, write func()) bool {
+	write()
+	time.Sleep(min(timeout, c.pageTime))
+	c.remainingTime = c.pageTime - timeout
+	return c.remainingTime <= 0
+}
+
+func (c *steadyClient) Drain() error {
+	time.Sleep(c.remainingTime)
+	return nil
+}
+
+// slowOpenBackend takes a second to open a file.
+type slowOpenBackend struct{ oversizedFileBackend }
+
+func (b slowOpenBackend) OpenArchiveFile(ctx context.Context, file archive.File, access reader.Access) (*reader.File, error) {
+	time.Sleep(time.Second)
+	return b.oversizedFileBackend.OpenArchiveFile(ctx, file, access)
+}
+
+func TestSteadyReaderOfASlowBackendDoesNotKeepItsGrant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		content := bytes.Repeat(generateContent(0), 16)
+		handler := query.NewHandler(slowOpenBackend{oversizedFileBackend{content: content}}, query.Options{MemoryBytes: 1 << 20})
+		var clients sync.WaitGroup
+		for index := range 3 {
+			clients.Go(func() {
+				client, request := &steadyClient{ResponseRecorder: httptest.NewRecorder(), pageTime: 900 * time.Millisecond}, newFileRequest()
+				handler.ServeHTTP(client, request.WithContext(endpoint.WithBacklog(request.Context(), client)))
+				if !bytes.Equal(client.Body.Bytes(), content) {
+					t.Errorf("client %d: expected the file, actual status %d with %d bytes", index, client.Code, client.Body.Len())
+				}
+			})
+		}
+		clients.Wait()
+	})
+}

@@ -74,6 +74,13 @@ func (b *Budget) GetUsedBytes() int64 {
 	return b.usedBytes
 }
 
+// HasWaitingRequest reports whether a call of Acquire waits.
+func (b *Budget) HasWaitingRequest() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.waiting.Len() > 0
+}
+
 func (b *Budget) getFreeBytes() int64 {
 	if b.outside != nil {
 		return b.capacityBytes - b.usedBytes + b.outside.sizeBytes
