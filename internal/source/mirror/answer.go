@@ -179,6 +179,20 @@ func (f *fetch) storeAnswer(t *transfer, answer answerState, kind protocol.Answe
 		f.answers = make(map[*mirror]answerState)
 	}
 	f.answers[t.mirror] = answer
+	if !isDefinite && kind == protocol.AnswerInvalid {
+		f.reopenTransientAnswers()
+	}
+}
+
+// reopenTransientAnswers makes f ask each mirror once more whose retry is overdue. No retry
+// starts while the consumer reads another copy, so that time says nothing about the mirror.
+func (f *fetch) reopenTransientAnswers() {
+	for m, answer := range f.answers {
+		if answer.kind == protocol.AnswerTransient && time.Since(answer.retryAt) > httpclient.MaxBackoff {
+			answer.failureCount = min(answer.failureCount, minTransientFailures-1)
+			f.answers[m] = answer
+		}
+	}
 }
 
 // blameMissingFile holds a 404 against the mirror of t if that should have the file. It requires Pool.mutex.

@@ -98,7 +98,7 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 				f.discardTransfer(t)
 			} else if errors.Is(err, errPostponed) {
 				f.postponeTransfer(t)
-			} else if errors.Is(err, errSizeProven) {
+			} else if errors.Is(err, errSizeProven) || errors.Is(err, errSpoolDamaged) {
 				f.repeatTransfer(t)
 			} else if f.piece == nil && f.statedBytes == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {
 				f.restartWhole(t)
@@ -235,13 +235,17 @@ func (f *fetch) verifyTransfer(ctx context.Context, t *transfer) error {
 
 func (f *fetch) verifyWhole(t *transfer) error {
 	content := t.openContent()
-	if f.failedStripe == nil {
-		return f.readContent(content, t)
-	}
 	var checksums pieceChecksums
-	err := f.readContent(io.TeeReader(content, &checksums), t)
-	if err == nil {
+	if f.failedStripe != nil {
+		content = io.TeeReader(content, &checksums)
+	}
+	err := f.readContent(content, t)
+	_, isConsumerError := errors.AsType[consumerError](err)
+	switch {
+	case err == nil && f.failedStripe != nil:
 		f.failedStripe.blameWrongPiece(&checksums)
+	case err != nil && !isConsumerError && t.spool.isDamaged(): // A fault of the local disk is not the mirror's.
+		return errSpoolDamaged
 	}
 	return err
 }

@@ -204,3 +204,32 @@ func TestBucketBeyondTheLimitOfItsMirrorIsInvalid(t *testing.T) {
 		requireNoError(t, bucket.fetch(t, pool))
 	})
 }
+
+// Both mirrors are equally slow, so none races the other.
+func TestMirrorIsAskedAgainAfterAnInvalidDownloadOutlastsTheTransientTimeout(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 8<<20)
+		corrupt := bytes.Clone(bucket.file)
+		corrupt[len(corrupt)-100] ^= 1
+		var outageStart atomic.Pointer[time.Time]
+		startRecoveringServer := func(file []byte, outage time.Duration) string {
+			return startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+				if start := outageStart.Load(); start != nil && time.Since(*start) < outage {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				writer.Header().Set("Content-Length", strconv.Itoa(len(file)))
+				_, _ = slowWriter{writer, new(atomic.Int64), 0}.Write(file)
+			})
+		}
+		goodURL := startRecoveringServer(bucket.file, 5*time.Second)
+		pool := newPool(t, newConfig(goodURL))
+		requireNoError(t, bucket.fetch(t, pool)) // It measures the rate of the mirror.
+		config := newConfig(goodURL, startRecoveringServer(corrupt, time.Second))
+		config.TransientTimeout = 15 * time.Second
+		requireNoError(t, pool.Configure(config))
+		outageStart.Store(new(time.Now()))
+		requireNoError(t, bucket.fetch(t, pool))
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"hash/crc32"
 	"io"
 	"os"
 	"sync/atomic"
@@ -16,6 +17,9 @@ import (
 // errPromoted ends the separate verification of a rival whose primary has ended.
 var errPromoted = errors.New("the rival becomes the primary")
 
+// errSpoolDamaged ends a transfer whose spool does not return the bytes that the mirror sent.
+var errSpoolDamaged = errors.New("the temporary file of the rival is damaged")
+
 // spool reads what follows the prefix of a rival, and keeps it in an unlinked file for the consumer.
 type spool struct {
 	rival *transfer
@@ -24,6 +28,7 @@ type spool struct {
 	// file is nil if the disk has failed or is too full. The copy is then only verified, and fetched again if it wins.
 	file                    *os.File
 	sizeBytes, checkedBytes int64
+	checksum                uint32 // of the sizeBytes that were written to file
 	isPromoted              atomic.Bool
 	// stopError is why Read has stopped before the end of the rival, or nil.
 	stopError error
@@ -50,12 +55,23 @@ func (s *spool) Read(buffer []byte) (int, error) {
 	count, err := s.rival.Read(buffer)
 	if s.file != nil && count > 0 {
 		s.sizeBytes += int64(count)
+		s.checksum = crc32.Update(s.checksum, crc32.IEEETable, buffer[:count])
 		if _, err := s.file.Write(buffer[:count]); err != nil || s.rival.pool.exceedsFreeSpace(s.sizeBytes, &s.checkedBytes) {
 			s.file.Close()
 			s.file = nil
 		}
 	}
 	return count, err
+}
+
+// isDamaged reports whether the file of s is unreadable, or differs from what was written. A nil s is not damaged.
+func (s *spool) isDamaged() bool {
+	if s == nil {
+		return false
+	}
+	checksum := crc32.NewIEEE()
+	sizeBytes, err := io.Copy(checksum, io.NewSectionReader(s.file, 0, s.sizeBytes))
+	return err != nil || sizeBytes != s.sizeBytes || checksum.Sum32() != s.checksum
 }
 
 // openContent returns the file of t from its start.

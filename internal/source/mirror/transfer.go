@@ -123,6 +123,9 @@ func (t *transfer) endWait(receivedBytes int, opened *response) {
 
 // reconnect makes the reader drop the current response and resume with a new request, if the mirror offers ranges.
 func (t *transfer) reconnect() {
+	if time.Now().Before(t.mirror.breaker.GetRetryAfterTime()) { // No request could replace the response.
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.progress.response != nil && t.progress.response.acceptsRanges {
@@ -140,6 +143,9 @@ func (t *transfer) connect() error {
 	t.beginWait()
 	opened, err := t.open(ctx)
 	t.endWait(0, opened)
+	if status, isRefused := errors.AsType[*statusError](err); isRefused { // The fetch may receive t much later, or never.
+		t.mirror.breaker.RecordRetryAfter(status.code, status.retryAfter)
+	}
 	if err != nil {
 		return err
 	}
@@ -226,7 +232,10 @@ func (t *transfer) resume(cause error) {
 	t.closeBody()
 	isResumable := t.location.base != nil && t.progress.receivedBytes > 0 && t.progress.response.sizeBytes > 0
 	var delay time.Duration
-	for isResumable && t.failedResumes < maxFailedResumes && delay <= stallTimeout/2 && wait.Sleep(t.ctx, delay) {
+	for isResumable && t.failedResumes < maxFailedResumes && wait.Sleep(t.ctx, delay) {
+		if t.mirror.breaker.WaitForRetryAfter(t.ctx, stallTimeout/2) != nil {
+			break
+		}
 		t.failedResumes++
 		err := t.connect()
 		if err == nil {
@@ -236,7 +245,6 @@ func (t *transfer) resume(cause error) {
 		isResumable = !errors.Is(err, errNotResumable)
 		delay = httpclient.ComputeBackoff(t.failedResumes + 2)
 		if status, ok := errors.AsType[*statusError](err); ok {
-			delay = max(delay, status.retryAfter)
 			cause = fmt.Errorf("resume at byte %d: %w", t.progress.receivedBytes, status)
 		}
 	}
