@@ -8,7 +8,7 @@ Each has a test that failed before its fix.
 
 | Fault | Fix |
 |---|---|
-| A 307 from an object store carried Google's bearer token, or the signature and the access key ID of S3, to another port. The SDK's client leaves `Authorization` to `net/http`, which compares only domains | Object stores use `ConfineCredentials`, like mirrors. The client for Google's tokens now refuses a redirect to another origin too; that has a test, which was not run before the change |
+| A 307 from an object store carried Google's bearer token, or the signature and the access key ID of S3, to another port. The SDK's client leaves `Authorization` to `net/http`, which compares only domains | Object stores use `ConfineCredentials`, like mirrors. The client for Google's tokens posted the refresh token along a 307, and now refuses another origin |
 | A refused resumption kept its `Retry-After` to itself, and a resumption ignored that of other requests | The breaker gets it when the reply arrives, and a resumption waits for the breaker. A late response is not replaced meanwhile |
 | If the local disk damaged the temporary file of a rival, its mirror's answer was "invalid", although that copy had just verified | After a failed verification the file is compared with its checksum. If it differs, the same mirror is asked again |
 | No retry starts while the consumer reads a copy. If a bad copy took longer than `transient_timeout`, a good mirror with a 5 s outage at the start was never asked again, and the file had no good copy. A race hides this only if the good mirror is four times faster | A mirror's first invalid answer gives each overdue retry one more attempt |

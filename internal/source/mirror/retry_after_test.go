@@ -14,7 +14,8 @@ import (
 // The first download is interrupted after 1 s. Either its resumption is refused before
 // a second download starts, or the second download is refused before the interruption.
 func TestResumptionAndOtherRequestsShareRetryAfter(t *testing.T) {
-	for name, secondStart := range map[string]time.Duration{"refused resumption": 2 * time.Second, "refused download": 900 * time.Millisecond} {
+	secondStarts := map[string]time.Duration{"refused resumption": 2 * time.Second, "refused download": 900 * time.Millisecond}
+	for name, secondStart := range secondStarts {
 		t.Run(name, func(t *testing.T) {
 			bubble.Run(t, func(t *bubble.T) {
 				bucket := newTestBucket(t, 8<<20)
