@@ -2,6 +2,7 @@ package runner
 
 import (
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,9 @@ import (
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/wire/protocol"
 )
+
+// slowDiskPattern matches the errors that state a disk's latency, and no failure or damage.
+var slowDiskPattern = regexp.MustCompile(`does not respond|is slow, so|disk is blocked|a write has not returned|the last write took`)
 
 // checkHealthyParties reports the first error of each party in status that no fault of the scenario explains.
 func (r *run) checkHealthyParties(status *protocol.Status) {
@@ -29,6 +33,10 @@ func (r *run) checkHealthyParties(status *protocol.Status) {
 func (r *run) mayBeBlamed(problem protocol.Problem) bool {
 	switch problem.Party {
 	case protocol.PartyLocalDisk:
+		// A real disk can be slow without a fault of the scenario, so only a simulated one proves that such a report is false.
+		if _, hasRealDisks := r.Backend.(localBackend); hasRealDisks && slowDiskPattern.MatchString(problem.Message) {
+			return true
+		}
 		return r.injector.hasHadDiskFault(problem.Source)
 	case protocol.PartyMirror:
 		return r.Scenario.HasSourceFaults() || r.injector.hasDisturbedSources()
