@@ -74,3 +74,5 @@ Three scripts in `reports/` accept the refusals of the strict account files and 
 
 Four more scripts changed without a regression. `identity/upgrade_on_full_copy_on_write_disk.py` uses a directory that ad0d03ff wrote, instead of an edited version number.
 `backups/backup_run_breaks_readers.py` waits for its second backup before it checks that one. Two scripts of `--output` write a statement, since `holders` now refuses an issuer that does not exist, and `reports/killed_overwrite_loses_output.py` accepts a refusal in its control too.
+
+On commit bb03e255, all 386 scripts outside `open.txt` were right in one run (measured, 18 at a time).
