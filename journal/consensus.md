@@ -123,3 +123,34 @@ false violations: raft IDs overflowed into the next member's, and a late commit 
 The search trusts raft and the code around it, so `history_test.go` runs the real machines and library through lost, late and repeated
 messages, crashes, old disks, failing disks, freezes, partitions and needless cold starts. 600 histories had 303,672 reads
 and 3,878 cold starts, with no lower read, and each made progress after its faults (measured).
+
+## Under a full sync
+
+`sim run` of `public.json` with its faults on a quiet 32-core machine, alternating with ad0d03ff (measured; seconds to synced).
+
+| Cluster and commit | ad0d03ff | Raft |
+|---|---|---|
+| 1 store, eea4e307 | 48.2, 37.1, 35.5 | 41.2, 34.7, 34.3 |
+| 6 stores and 3 coordinators, eea4e307 | 47.3, 45.3, 48.2 | 50.1, 53.2, 41.8 |
+| The same, 536e9747 | 47.7, 51.8, 47.5 | 42.1, 43.9, 45.8 |
+
+All compared digests were `fa110ec65175b02e`. Two of the nine runs were not compared: the new check of blame failed them for naming a disk that
+really had not answered for 2.5 s. Real disks are now exempt from that check for their latency only.
+
+The six stores share one disk. At eea4e307 a write counted as slow after 1.25 s, and each run showed at least four sets of voters. With 2.5 s there were two to four.
+Other changes landed between the two rows, so the gain cannot be attributed to that alone. No log showed a term above 3, and each change of the raft
+leader is consistent with a hand-over by a leader with a slow disk; the logs do not state the cause.
+
+Mirror bytes were 1.02 to 1.09 times those needed at eea4e307, and 1.06, 1.08 and 1.14 at 536e9747, against 1.03 to 1.10 for ad0d03ff. The median time
+until a live ledger was durable during the sync with six stores was 0.5 to 3.6 s, against 0.4 to 2.3 s. A watermark now takes two commits, and that was not examined.
+
+## Size
+
+The goal was a control plane that is 2,000 lines shorter. It is about 2,100 lines longer. The coordinator lost 2,700 lines and the etcd server, but the
+consensus with its links, relay and messages for operators has about 3,000 where the proposal estimated 1,800 for everything, and the replication of receipts and the
+migration have about 1,500.
+
+## Left open
+
+With one store and one coordinator, a read-only store blocks every commit, also that of `store add`. A cold start could give the only vote to the coordinator.
+That was rejected, because a watermark would then be on one disk, and `member remove --lost` of one member could remove a majority.
