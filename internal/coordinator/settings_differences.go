@@ -30,6 +30,10 @@ func listIgnoredKeys(settings *protocol.NodeSettings, options *Options) (message
 		messages = append(messages, fmt.Sprintf("the node uses no meta source of the configuration of %s; "+
 			"correct the configuration, or run 'ledgersync settings apply'", options.Name))
 	}
+	// After an edit and 'settings apply' the node is newer than options, and the advice above would undo the edit or change nothing.
+	for index := range messages {
+		messages[index] += fmt.Sprintf("; if the file has changed since %s started, restart it", options.Name)
+	}
 	return messages
 }
 

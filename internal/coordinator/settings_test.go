@@ -127,3 +127,17 @@ func TestUpgradeKeepsTheReplicasOfTheStoredSegments(t *testing.T) {
 		}
 	})
 }
+
+func TestErrorAfterAnAppliedEditAdvisesARestart(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		edited := []protocol.MirrorConfig{{URL: n.options.Mirrors[0].URL, MaxConcurrency: 8}}
+		requireNoError(t, n.administer(protocol.AdminRequest{ApplySettings: &protocol.NodeSettings{Mirrors: edited}}))
+		n.waitForProblem(protocol.PartyCluster, "started, restart it")
+		n.options.Mirrors = edited
+		n.restart()
+		if status := n.requireWatermark(0); len(status.Errors)+len(status.SettingsDifferences) > 0 {
+			t.Fatalf("expected no error and no difference, actual %+v and %q", status.Errors, status.SettingsDifferences)
+		}
+	})
+}
