@@ -23,6 +23,10 @@ also during a single fault. The shapes were 1+1, 1+3, 2+1, 3+1, 3+3 and 6+3 stor
 | Directed, before | 17 | 78,446 | 257 | 348, in the three runs of findings 1 and 2 |
 | Random, after | 8 | 142,099 | 1,109 | 0 |
 | Directed, after | 11 | 64,490 | 188 | 0; the run of finding 2 was not repeated |
+| Random, after the [redesign of the settings](settings-owner.md) | 3 | 91,717 | 614 | 0 |
+
+Another model made the last row at `b5866a9a`, with the shapes 3+3, 3+1 and 6+3, on 6 cores. The 6+3 run also had one later change of a status message. 8,576 requests got no reply or 503, and every
+round recovered without an operator. The checker has no client that changes settings; those runs are in [the second reading](replaced-tests.md#settings-with-real-processes).
 
 ### Promises
 

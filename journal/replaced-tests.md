@@ -43,3 +43,41 @@ and appears in no mapping. The deleted tests of the etcd catalog and of the old 
 | A lake that ad0d03ff exported, exported again | Equal to a new one, and the same content digest as a meta source |
 | 400 random scenarios through `sim generate` and `scan` | All passed |
 | A halted node, in a browser and through the commands | Each result warns. Status counted one missing file once for each worker; fixed |
+
+## The last changes
+
+Another model, which wrote none of them, read these at `099f6bf6`. Where a row names a defect, it was planted in the product, once.
+
+| Change | Verdict |
+|---|---|
+| The [tests of the settings](settings-owner.md#changed-tests), and three scripts that add a source by a flag | As strict for the promises that remain. A leader that always takes its configuration fails five tests |
+| `--unsafe` in `TestEmptyMajorityFormsANodeOnlyOnceTheIntactStoreIsDeclaredLost`, `TestLostMajorityIsRemovedOnlyAsUnsafe` and `acknowledged_drain_is_lost.py` | The first is stricter, and the others are as strict. Both tests fail without the coordinator's refusal |
+| `operator.go` counts voters instead of coordinators | Stricter: a temporary pause no longer permits a removal. Only the targets of the new `after_ms` all count as voters, so such a scenario can hide a needless cold start |
+| `acceptExit` is deleted | Stricter: the exit of a coordinator with a full disk is a violation, and status must name the disk |
+| `fail_chunks` requires blame only once the engine has failed | Right, since a worker without a chunk has no failure to report. Such a run still counts the fault as fired. With the blame disabled, `failing-worker` and 13 of 16 seeds of `worker` fail |
+| The `commit` stage finds the worker by the segment's range | The segment must still be on a store and uncommitted. After a reassignment it can select the later worker instead of the uploader |
+| The exemptions of the blame check | The check is new, so none loosens a test of ad0d03ff. They are broad: a pause or a reset excuses any blame of mirrors and trust for the rest of the run, and a pause any blame of its target's disk |
+| Real processes may name a disk as slow | Looser than the new check was, but not than ad0d03ff. The pattern matches only reports of latency. The simulator still fails a false one, in 2 of 2 scenarios. A false report that only a starved process causes is now checked nowhere, and the disk's latency in the two failed runs was not measured again |
+| `late-coordinators.json` | New. It bounds the lag, but not the failed queries |
+
+Without `-strict`, the simulator's campaign only notes a fault that did not fire, and a stall or wrong blame beside a faulty source. The campaign with real processes has the scenarios of ad0d03ff, and fails on each.
+
+| Product code | Finding |
+|---|---|
+| The drain of last copies | No defect. If two removals commit together and only those two stores have a ledger, one of them stays; that case was read, not run. Disabling `isNeededAgain` fails its test |
+| `clone_rows.go` | No defect was reproduced. A restored node without a mirror kept following through kills of its coordinator. `HasStored` is keyed by range, not by receipt, so a copy that the first release cloned counts as proven if this leader has cloned that range again |
+
+### Settings with real processes
+
+| Promise | Runs | Result |
+|---|---|---|
+| `sync` applies its flags once | 8 restarts with other mirrors, with kills of `sync` and of every coordinator during and after the start; old disks; 3 coordinators to 1 and back | Held. No dropped mirror got a request |
+| A removed source does not return | A failover, a cold start with old disks, and empty coordinators | Held for the node's sources; see below |
+| `settings apply` during a failover | 24 commands, with a kill or pause of the leader within 120 ms, and one on a node without an identity | Each exited 0, and the next status had its mirrors |
+| No credentials in `settings_differences` | 5 forms of a secret, as mirror, meta source and endpoint, in both directions | None in status, the audit report, command output or logs |
+| An upgrade keeps the sources, caps, replicas, watermark and digest | Clusters of ad0d03ff and 3652da2 after added, changed and removed sources; `upgrade_matrix.py` for both | Held |
+
+| Finding | Outcome |
+|---|---|
+| After an edit and `settings apply`, status compares the node with the file that the leader read at its start. Its errors advised to repeat the command, or to set the old value | Fixed: they and the manual advise a restart |
+| A coordinator surveys the mirrors of its configuration at each start, so a removed mirror still gets requests for header files. `clone_from` also comes from the configuration | Open, and documented. ad0d03ff has the same survey. It starts before the record is known, and stores no ledger |
