@@ -76,3 +76,38 @@ Four more scripts changed without a regression. `identity/upgrade_on_full_copy_o
 `backups/backup_run_breaks_readers.py` waits for its second backup before it checks that one. Two scripts of `--output` write a statement, since `holders` now refuses an issuer that does not exist, and `reports/killed_overwrite_loses_output.py` accepts a refusal in its control too.
 
 On commit bb03e255, all 386 scripts outside `open.txt` were right in one run (measured, 18 at a time).
+
+## Second reading
+
+A model that had not written the adaptations compared the scripts above, the six that use `continue_without` and the deleted ones with those of ad0d03ff. The other adapted scripts were not compared.
+
+The harness can fail: nine of nine scripts that were open in ad0d03ff, from `clones/`, `following/`, `meta/`, `mirrors/` and `reports/`, show their bug on that build (measured, one run).
+
+These had become weaker. Each passes after its change (measured, one run), and none was run against a build with its bug, except `killed_overwrite_loses_output.py`.
+
+| Script | Weakness | Change |
+|---|---|---|
+| `identity/rollback_makes_member_foreign.py` | It injected nothing: the old build refused the key `store_names`, and opened no directory | The old build must accept the configuration. It also rolls back to ad0d03ff |
+| `drains/drain_of_replaced_store.py` | Its drain is refused, and its replacement has the old name | `drains/removal_of_replaced_store.py` has the original fault, with `member remove --lost` |
+| `consensus/silent_voter_causes_no_cold_start.py` | The leader could update the old disk before it failed, and no status at all passed | Two more attempts without that leader, and `check_recovery` |
+| `consensus/single_coordinator_is_not_fenced.py`, `consensus/half_of_the_stores_confirm_replaced_coordinators.py` | They passed if the side did not continue, although it does | It must continue, and keep its watermark after the others return |
+| `consensus/moved_coordinator_address.py` | It passed if the new process never led | It must lead once the former one ends. In `continue_without`, a refusal must be a 503 |
+| `identity/upgrade_on_full_copy_on_write_disk.py` | It no longer required the state `synced` | It does once the writes succeed, without a restart |
+| `identity/new_store_cannot_write_identity.py` | It watched status for 4 s, where the deleted scripts outlasted the minute for which an error is reported | The error must last for 70 s, and end after its cause |
+| `reports/killed_overwrite_loses_output.py` | The refusal came before the call that strace kills | A second command is killed at its rename |
+| `reports/locked_output_blocks_command.py`, `reports/header_misaligns_column.py` | Any exit code 2 passed | The refusal must name the file, and write nothing |
+| `storage/verify_counts_one_store_twice.py` | Any failure of `verify` passed, as in the original | It must count one of two copies |
+
+As strict as before, or stricter: `reform_then_return.py`, `reform_beside_running.py`, `drained_majority_confirms_old_catalog.py`, `backup_run_breaks_readers.py`, `provisional_block_hides_halt.py` and
+`audit_report_not_renamable.py`. `removal_completes_after_loss_of_copies.py` kills the target earlier, because the pending removal of the original no longer exists. The reasons for the deletions hold.
+
+These promises are narrower, which no script can repair:
+
+| Case | Now |
+|---|---|
+| `drains/removal_of_replaced_store.py --old-configuration` | The watermark falls, from 2092 to 2050 in one run, after one `member remove --lost` without `--unsafe`. The open bug of ad0d03ff remains if the restored `store_names` lacks the added store |
+| `consensus/half_of_the_stores_confirm_old_leader.py`, `consensus/moved_coordinator_address.py` | The cut-off side used to continue, with the other side fenced. It now refuses without `--unsafe`, and nothing is promised with it |
+| The only store has a full disk at an upgrade | It serves ledgers, but status is a 503 until the disk has space, since that store is a voter |
+
+`TestMirrorScenarios` has the same cases, sources of trust and checks in the simulator, and now also requires a halt in the log where one is expected. Its 30 s are simulated, so they exclude processor time.
+One of its runs is weaker since a later change: `cached_404_of_the_newest_checkpoint` under a trusted network has a time limit, and no check of blame.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """B7, W1: coordinators at new addresses take over while the former ones and half of the stores still run.
 
-The three coordinators and s1 are paused. Three new coordinators start at other addresses, s0 restarts with those, and the operator tries
-to continue without the paused members. Those then resume. --no-trigger kills the former coordinators.
+The three coordinators and s1 are paused. Three new coordinators start at other addresses, s0 restarts with those, and the operator
+continues without the paused members. Those then resume. --no-trigger kills the former coordinators.
 """
 from harness import *
 
@@ -12,7 +12,6 @@ def main() -> bool:
     cluster.start()
     cluster.require_synced()
     time.sleep(4)  # Every coordinator is a voter by then.
-    watermark = advance_watermark(cluster, 0)
     cluster.send_signal(signal.SIGSTOP, *cluster.coordinators, "s1")
     cluster.kill("s0", "w0")
     replacements = ["c00", "c01", "c02"]
@@ -22,9 +21,9 @@ def main() -> bool:
     time.sleep(4)
     if not HAS_TRIGGER:
         cluster.kill(*cluster.coordinators)
-    watermark = continue_without(cluster, ["s1", *cluster.coordinators], "s0", watermark)
+    watermark = require(continue_without(cluster, ["s1", *cluster.coordinators], "s0", 0), "the node continues")
     cluster.send_signal(signal.SIGCONT, *cluster.coordinators, "s1")
-    return check_watermark_fall(cluster, watermark, "s1", 12)
+    return check_watermark_fall(cluster, watermark, "s1", 12) or advance_watermark(cluster, 0, "s0") < watermark
 
 
 run_script(main)

@@ -3,6 +3,7 @@
 
 A proxy stands for the host name: new connections reach c00, and existing ones stay with c0. s0 and w0 restart,
 and the operator tries to continue without s1 and s2. --no-trigger then kills c0.
+Expected: no lower watermark, and c00 leads once c0 has ended.
 """
 from harness import *
 
@@ -21,7 +22,10 @@ def main() -> bool:
     watermark = continue_without(cluster, ["s1", "s2"], "s0", watermark)
     if not HAS_TRIGGER:
         cluster.kill("c0")
-    return check_watermark_fall(cluster, watermark, "s1", 12)
+    if check_watermark_fall(cluster, watermark, "s1", 12):
+        return True
+    cluster.kill("c0")
+    return advance_watermark(cluster, 0, "s0") < watermark
 
 
 run_script(main)

@@ -158,7 +158,9 @@ def continue_without(cluster: Cluster, absent_names: list[str], store_name: str,
             cluster.run_admin("settings", "set", replicas_setting)
             cluster.run_admin("store", "drain", "--discard-last-copies", name)
     if not cluster.wait_for_status(lambda status: True, 12, store_name):
-        log("the side does not continue:", cluster.query_store(store_name, "/v1/status"))
+        reply = cluster.query_store(store_name, "/v1/status")
+        log("the side does not continue:", reply)
+        require(reply[0] == 503, f"{store_name} refuses with status code 503")
         return watermark
     cluster.run_admin("settings", "set", replicas_setting)
     return advance_watermark(cluster, 20, store_name)

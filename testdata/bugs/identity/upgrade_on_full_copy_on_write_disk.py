@@ -3,6 +3,7 @@
 
 LEDGERSYNC_ETCD_BINARY, a build of ad0d03ff, writes the node. strace emulates the file system: each write to a file of the store's
 directory or its temporary file fails with ENOSPC. With --no-trigger only those to temporary files fail, as on other full disks.
+Expected: the store serves its ledgers, and the node is synced without a restart once the writes succeed.
 """
 from harness import *
 
@@ -22,7 +23,11 @@ def check_start() -> bool:
     is_served = wait_until(lambda: process.poll() is not None or send_request(cluster.url + "/v1/ledgers/200")[0] == 200, 60)
     log(f"exit code of the store: {process.poll()};", get_last_lines(cluster.read_log("store-0"), 1))
     require("INJECTED" in trace_path.read_text(), "a write has failed")
-    return process.poll() is not None or not is_served
+    if process.poll() is not None or not is_served:
+        return True
+    tracer_id = int(re.search(r"TracerPid:\t(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1])
+    os.kill(require(tracer_id, "strace is attached"), signal.SIGKILL)
+    return not cluster.wait_until_synced()
 
 
 run_script(check_start)

@@ -27,7 +27,8 @@ def find_violations() -> list[str]:
         path.write_text(template.format(*accounts))
         result = run_binary("balances", "--accounts", path, "--column", column, "--node", node.url)
         expected, actual = set(accounts[:2]), {row["account"] for row in csv.DictReader(io.StringIO(result.stdout))}
-        if not (is_ambiguous and result.returncode == 2) and (result.returncode != 0 or actual != expected):
+        is_refused = result.returncode == 2 and not result.stdout and path.name in result.stderr
+        if not (is_ambiguous and is_refused) and (result.returncode != 0 or actual != expected):
             violations.append(f"{template!r}: expected the accounts {sorted(expected)}, actual {sorted(actual)} with exit code {result.returncode} and standard error {result.stderr!r}")
     return violations
 

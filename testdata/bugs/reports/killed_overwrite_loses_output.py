@@ -3,6 +3,7 @@
 
 The output is a file behind a descriptor. strace kills the command at its truncation, which precedes the last write.
 Expected: the file has the earlier output, as after a refusal, or the new one.
+A refused command never reaches that call, so a second one writes to the path, and is killed at its truncation or rename.
 With --no-trigger the command is not killed.
 """
 from harness import *
@@ -19,6 +20,12 @@ def check_output() -> tuple[bool, str]:
     with path.open("r+b") as output:
         subprocess.run([*tracer, *arguments, "--output", f"/dev/fd/{output.fileno()}"], pass_fds=[output.fileno()], timeout=30)
     actual = path.read_bytes()
+    if actual in (previous, expected):
+        calls = "ftruncate,/^rename"
+        tracer = ["strace", "-f", "-qq", "-o", os.devnull, "-e", f"trace={calls}", "-e", f"inject={calls}:signal=KILL"] if HAS_TRIGGER else []
+        exit_code = subprocess.run([*tracer, *arguments, "--output", path], timeout=30).returncode
+        require(exit_code == (-signal.SIGKILL if HAS_TRIGGER else 0), f"only the traced command is killed; exit code {exit_code}")
+        actual = path.read_bytes()
     return actual in (previous, expected), f"the output has {len(actual)} bytes and starts with {actual[:16]}"
 
 
