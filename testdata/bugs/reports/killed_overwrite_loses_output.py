@@ -22,7 +22,8 @@ def check_output() -> tuple[bool, str]:
     actual = path.read_bytes()
     if actual in (previous, expected):
         calls = "ftruncate,/^rename"
-        tracer = ["strace", "-f", "-qq", "-o", os.devnull, "-e", f"trace={calls}", "-e", f"inject={calls}:signal=KILL"] if HAS_TRIGGER else []
+        tracer = ["strace", "-f", "-qq", "-o", os.devnull, "-e", f"trace={calls}",
+                  "-e", f"inject={calls}:signal=KILL"] if HAS_TRIGGER else []
         exit_code = subprocess.run([*tracer, *arguments, "--output", path], timeout=30).returncode
         require(exit_code == (-signal.SIGKILL if HAS_TRIGGER else 0), f"only the traced command is killed; exit code {exit_code}")
         actual = path.read_bytes()
