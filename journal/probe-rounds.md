@@ -78,3 +78,9 @@ Measured once each, on a shared machine.
 | A restore with a damaged last segment | No error for `publish_grace`, then another file | An error after 1 s, and a halt that names the segment after 15 s |
 
 The scheduler did not get shorter. It lost two files and two of its maps, but rounds for snapshots and the list of confirmed blocks are new.
+
+## A suspect in several rounds
+
+`one_worker_rules_out_snapshots.py` later showed its bug in two of eleven runs. A flag kept a suspect without leases, and the end of any round cleared it. A worker with
+several slots was the suspect of several rounds, so each end let it fail more leases, whose rounds delayed each other and counted as one. The flag is now computed from the open rounds.
+The worker failed 42 to 92 leases in six runs before, and 16 to 19 in twelve after (measured).

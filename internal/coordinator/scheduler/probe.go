@@ -44,6 +44,7 @@ type round struct {
 type probe struct {
 	id           protocol.LeaseID
 	worker       *worker
+	isSuspect    bool // a failure of worker has caused the round
 	activity     uint64
 	activityTime time.Time
 	result       *protocol.LeaseResult // nil while it runs
@@ -123,7 +124,7 @@ func (s *Scheduler) addProbes(now time.Time, r *round, suspect *worker) {
 	for _, w := range workers[:min(len(workers), count)] {
 		message := protocol.Lease{ID: s.newLeaseID(), Kind: protocol.LeaseProbe, Range: ledgers, Probe: &r.part}
 		w.isSuspected = w.isSuspected || w == suspect
-		r.probes = append(r.probes, &probe{id: message.ID, worker: w, activityTime: now})
+		r.probes = append(r.probes, &probe{id: message.ID, worker: w, isSuspect: w == suspect, activityTime: now})
 		r.startedCount++
 		s.actions = append(s.actions, Action{Worker: w.name, Lease: message})
 	}
@@ -223,7 +224,7 @@ func (s *Scheduler) endProbe(now time.Time, r *round, p *probe, hasGoodCopy bool
 	} else {
 		message = p.result.Message
 	}
-	w.isSuspected = false
+	s.updateSuspicion(w)
 	switch {
 	case p.hasPassed():
 		w.fault, w.passedParts[r.part] = fault{}, true
@@ -240,11 +241,20 @@ func (s *Scheduler) endProbe(now time.Time, r *round, p *probe, hasGoodCopy bool
 	}
 }
 
+// updateSuspicion keeps w without leases until each round that it has caused is decided. Otherwise the end of
+// one round would let it fail several more leases, whose rounds delay each other and count as one.
+func (s *Scheduler) updateSuspicion(w *worker) {
+	w.isSuspected = slices.ContainsFunc(s.rounds, func(r *round) bool {
+		return slices.ContainsFunc(r.probes, func(p *probe) bool { return p.worker == w && p.isSuspect && !p.hasPassed() })
+	})
+}
+
 // resumeWork leases the work that r has held up to w, whose probe has passed, even if w is busy.
 func (s *Scheduler) resumeWork(now time.Time, r *round, w *worker) {
 	block, snapshot := r.block, r.snapshot
 	r.block, r.snapshot = nil, nil
-	w.passedParts[r.part], w.isSuspected = true, false
+	w.passedParts[r.part] = true
+	s.updateSuspicion(w)
 	switch {
 	case snapshot != nil:
 		s.startChunkAt(now, w, s.size.Index(snapshot.Uploaded+1))

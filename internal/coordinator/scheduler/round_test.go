@@ -212,3 +212,21 @@ func TestFollowersThatWaitAtAFailureWithoutAPartConfirmIt(t *testing.T) {
 	}
 	requireBlock(t, h, maxHaltDelay)
 }
+
+func TestSuspectGetsNoLeaseUntilEachOfItsRoundsHasEnded(t *testing.T) {
+	h := newHarness(4095, 4)
+	requireSynced(t, h, time.Minute)
+	suspect := h.listActiveWorkers()[0]
+	for range 2 {
+		h.startRound(h.now, &round{size: probeCount}, suspect)
+	}
+	for index, r := range slices.Clone(h.rounds) {
+		for _, p := range r.probes {
+			p.result = &protocol.LeaseResult{Outcome: protocol.OutcomeLocalError}
+		}
+		h.endRounds(h.now)
+		if expected, actual := index == 1, suspect.isAvailable(h.now); actual != expected {
+			t.Fatalf("availability after %d of 2 rounds: expected %t, actual %t", index+1, expected, actual)
+		}
+	}
+}
