@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// summaryInterval limits how often the summary is saved while the node works. After an event it is saved within a heartbeat.
+	// summaryInterval limits how often the summary is saved while the node works. After an event it is saved
+	// within a heartbeat, and after a halt at once.
 	summaryInterval = 20 * protocol.HeartbeatInterval
 	// maxAbsentStats bounds the statistics of workers without a session. A worker's default name changes with each start.
 	maxAbsentStats = 2048
@@ -79,6 +80,10 @@ func (l *leader) updateSummary(now time.Time) {
 	interval := summaryInterval
 	if events != l.summary.checkedEvents {
 		interval = protocol.HeartbeatInterval
+	}
+	// Status shows a halt from this step on, so a restart must find it.
+	if events.halt != l.summary.checkedEvents.halt {
+		interval = 0
 	}
 	if now.Sub(l.summary.checkTime) >= interval {
 		l.summary.checkTime = now
