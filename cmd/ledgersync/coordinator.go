@@ -89,7 +89,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 	defer listener.Close()
 	err = options.run(ctx, func(ctx context.Context) error {
 		err := coordinator.Run(ctx, coordinator.Options{
-			NodeID: options.nodeID, Name: fmt.Sprintf("coordinator-%d", options.index), Directory: options.directory,
+			NodeID: options.nodeID, Name: coordinator.FormatName(options.index), Directory: options.directory,
 			Address: address, Coordinators: options.CoordinatorAddresses,
 			Listener: listener, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: segmentSize, SourceSegmentSize: chain.SegmentSize(node.SegmentLedgers),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"ledgersync/internal/consensus"
@@ -152,6 +153,9 @@ func (l *leader) buildStatus() *protocol.Status {
 	return status
 }
 
+// FormatName returns the name of the coordinator at index in the configured addresses.
+func FormatName(index int) string { return "coordinator-" + strconv.Itoa(index) }
+
 func (l *leader) listCoordinators() []protocol.CoordinatorStatus {
 	list := []protocol.CoordinatorStatus{{Name: l.options.Name, Version: buildinfo.GetInfo().String(), Connected: true}}
 	connected := []string{l.options.Address}
@@ -159,10 +163,10 @@ func (l *leader) listCoordinators() []protocol.CoordinatorStatus {
 		list = append(list, protocol.CoordinatorStatus{Name: name, Version: session.build, Connected: true})
 		connected = append(connected, session.hello.Address)
 	}
-	for _, address := range l.options.Coordinators {
+	for index, address := range l.options.Coordinators {
 		// A coordinator may state another form of its address than the configured one.
 		if len(list) < len(l.options.Coordinators) && !slices.Contains(connected, address) {
-			list = append(list, protocol.CoordinatorStatus{Name: cmp.Or(l.replicas.coordinatorNames[address], address)})
+			list = append(list, protocol.CoordinatorStatus{Name: cmp.Or(l.replicas.coordinatorNames[address], FormatName(index))})
 		}
 	}
 	slices.SortFunc(list, func(a, b protocol.CoordinatorStatus) int { return cmp.Compare(a.Name, b.Name) })
