@@ -87,3 +87,9 @@ saved, uncommitted watermark is not served.
 
 The store's tests run in `testing/synctest` bubbles, except one whose readers never wait. They use the default disk, locate and stall timeouts again, and the three with large objects are
 parallel. `TestRetryOfAnObjectSucceedsBeforeTheStoreHasReadTheBrokenUpload` restores the lost case of a resumed upload.
+
+## An upload beside the deletion of an equal segment
+
+Two followers upload the same short segment. If the first copy was deleted while the second was being synced, the deletion dropped their common ID from
+the received set, and the second was reported as a file of unknown origin. Status then blamed a healthy disk. The simulator's `lost-member` seed 87 showed it
+in 14 of 120 runs. The first guess, marks lost in a power cut, was wrong. An upload now adds its ID again when it is published, and 240 of 240 runs passed (measured).

@@ -120,7 +120,7 @@ func (s *Store) receive(path string, source io.Reader, observer io.Writer) (rece
 	if err != nil {
 		return nil, nil, nil, diskError{err}
 	}
-	added = &entry{id: info.Receipt.GetSegmentID(), sizeBytes: sizeBytes}
+	added = &entry{id: info.Receipt.GetSegmentID(), sizeBytes: sizeBytes, isUpload: true}
 	added.isCurrentFormat.Store(info.FormatVersion == segment.FormatVersion && !reader.HasUnredactedSource())
 	return &info.Receipt, added, run, nil
 }
@@ -159,6 +159,10 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 		}
 	}
 	defer rangeMutex.Unlock()
+	// An equal segment may have been marked or deleted during this upload, which drops their common ID.
+	if added.isUpload && !s.WasReceived(added.id) {
+		s.received.add(added.id)
+	}
 
 	path := s.getPath(added)
 	err := s.renameDurably(temporaryPath, path)

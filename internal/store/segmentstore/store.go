@@ -76,6 +76,8 @@ type Options struct {
 type entry struct {
 	id        index.SegmentID
 	sizeBytes int64
+	// isUpload is true if Put has created the entry.
+	isUpload bool
 	// isCurrentFormat is set once the file is known to need no conversion.
 	isCurrentFormat atomic.Bool
 	// isStitched marks a segment that clients may read.
