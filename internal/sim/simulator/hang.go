@@ -20,8 +20,9 @@ const (
 )
 
 var (
-	activePattern  = regexp.MustCompile(`^goroutine \d+ \[(running|runnable|syscall|preempted|semacquire|GC )`)
-	durablePattern = regexp.MustCompile(`^goroutine \d+ \[[^,\]]*\(durable\)`)
+	runnablePattern  = regexp.MustCompile(`^goroutine \d+ \[(running|runnable|preempted|GC )`)
+	inRuntimePattern = regexp.MustCompile(`^goroutine \d+ \[(syscall|semacquire)`)
+	durablePattern   = regexp.MustCompile(`^goroutine \d+ \[[^,\]]*\(durable\)`)
 )
 
 // hangDetector ends the process if virtual time stops. That happens if a goroutine waits for a
@@ -55,10 +56,10 @@ func (d *hangDetector) sampleProgress() {
 			continue
 		}
 		active, blocked := classifyGoroutines(dumpStacks())
-		if len(active) > 0 {
-			idleSampleCount = 0
-		} else {
+		if isDeadlock(active, blocked) {
 			idleSampleCount++
+		} else {
+			idleSampleCount = 0
 		}
 		// The load of the machine cannot cause the first case, since a starved goroutine is runnable.
 		if idleSampleCount >= 2 {
@@ -75,13 +76,21 @@ func (d *hangDetector) sampleProgress() {
 	}
 }
 
-// classifyGoroutines returns the stacks of the goroutines in the bubble that keep its time from advancing.
+// isDeadlock requires a goroutine that is blocked: the absence of active ones proves nothing.
+func isDeadlock(active, blocked []byte) bool { return len(active) == 0 && len(blocked) > 0 }
+
+// classifyGoroutines returns the stacks of the goroutines that keep the bubble's time from advancing. The first stack is
+// the caller's. The runtime takes a goroutine out of its bubble while it starts or assists a collection, so a runnable
+// one counts wherever it is.
 func classifyGoroutines(stacks []byte) (active, blocked []byte) {
+	_, stacks, _ = bytes.Cut(stacks, []byte("\n\n"))
 	for stack := range bytes.SplitAfterSeq(stacks, []byte("\n\n")) {
 		header, _, _ := bytes.Cut(stack, []byte("\n"))
 		switch {
+		case runnablePattern.Match(header):
+			active = append(active, stack...)
 		case !bytes.Contains(header, []byte("synctest bubble")), durablePattern.Match(header):
-		case activePattern.Match(header):
+		case inRuntimePattern.Match(header):
 			active = append(active, stack...)
 		default:
 			blocked = append(blocked, stack...)
