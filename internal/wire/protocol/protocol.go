@@ -130,6 +130,10 @@ type StoreInfo struct {
 	Writable  bool // connected, not draining and not out of disk space
 	// HasSlowDisk is that of the store's last StoreReport.
 	HasSlowDisk bool
+	// Zone is the store's --zone, or empty.
+	Zone string `json:",omitempty"`
+	// Groups holds the replica groups of the store. See ListReplicaGroups.
+	Groups []GroupMembership `json:",omitempty"`
 }
 
 // WatermarkReply is the reported watermark and the condition of the node.

@@ -35,12 +35,15 @@ func (c *Client) FetchSegment(ctx context.Context, address string, ledgers chain
 // maxStoreAttempts bounds the time that a caller loses before it falls back to the mirrors.
 const maxStoreAttempts = 3
 
+// rankReadableStores returns the connected stores in the order for key, in which the first ones are in different zones.
 func rankReadableStores(stores []protocol.StoreInfo, key uint64) []protocol.Member {
 	readable := make([]protocol.StoreInfo, len(stores))
 	for i, store := range stores {
-		readable[i] = protocol.StoreInfo{Member: store.Member, Writable: store.Connected || store.Writable}
+		readable[i] = store
+		readable[i].Writable = store.Connected || store.Writable
+		readable[i].HasSlowDisk = false
 	}
-	return protocol.RankStores(readable, key)
+	return protocol.PreferOtherZones(stores, protocol.RankStores(readable, key), nil)
 }
 
 func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, key uint64, path string, consume func(io.Reader) error) error {
