@@ -60,6 +60,7 @@ type Backend interface {
 	GetLargestLedgerBytes() int64
 	CheckSynced(ctx context.Context, sequence chain.Sequence) error
 	ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error)
+	ReadExcerpt(ctx context.Context, sequence chain.Sequence, selection ledgerview.Selection) (*reader.Excerpt, error)
 	ReadLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*reader.Ledger, error]
 	ReadAllLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*reader.Ledger, error]
 	GetContentDigest(ctx context.Context, ledger *reader.Ledger) (chain.Hash, error)

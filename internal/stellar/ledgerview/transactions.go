@@ -31,6 +31,8 @@ type Transaction struct {
 	RefundChanges []byte
 	// CoreForm is the form in which stellar-core emits Meta.
 	CoreForm ledgermeta.TransactionForm
+	// IsContractTransaction is set in the Soroban phase of a ledger that has meta.
+	IsContractTransaction bool
 }
 
 // GetCoreMeta returns Meta in the form that stellar-core emits for the transaction's protocol. It may alias Meta.
@@ -158,6 +160,7 @@ func completeTransactions(ledger *chain.Ledger, networkID chain.Hash, transactio
 	form, err := ledgermeta.SelectForm(walker.header, walker.set)
 	for i := range transactions {
 		transactions[i].CoreForm = form.GetTransactionForm(transactions[i].Index)
+		transactions[i].IsContractTransaction = walker.set.IsGeneralized && transactions[i].Index >= walker.set.ClassicCount
 	}
 	return err
 }

@@ -22,7 +22,7 @@ func (r *Reader) estimatePeerBytes(request any) int64 {
 	switch request := request.(type) {
 	case *readLedgersRequest:
 		return 2*int64(request.TargetBytes) + r.GetLargestLedgerBytes() // The last ledger may exceed TargetBytes.
-	case *readBalancesRequest:
+	case *readBalancesRequest, *readExcerptRequest:
 		return r.GetLargestLedgerBytes()
 	case *readFileRequest:
 		switch category := request.File.Category; {
@@ -45,6 +45,8 @@ func getFirstLedger(request any) chain.Sequence {
 		if len(request.Selections) > 0 {
 			return request.Selections[0].Ledger
 		}
+	case *readExcerptRequest:
+		return request.Ledger
 	case *readFileRequest:
 		return request.Checkpoint
 	}

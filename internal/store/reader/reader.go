@@ -121,6 +121,7 @@ func (r *Reader) Close() {
 func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	readLedgersOperation.register(mux, r)
 	readBalancesOperation.register(mux, r)
+	readExcerptOperation.register(mux, r)
 	findTimeOperation.register(mux, r)
 	readFileOperation.register(mux, r)
 	findBucketOperation.register(mux, r)
