@@ -15,6 +15,7 @@ type metrics struct {
 	snapshotSeconds prometheus.Histogram
 	runningLeases   prometheus.Gauge
 	endedLeases     *prometheus.CounterVec
+	stageSeconds    *prometheus.CounterVec
 	lookupSeconds   *prometheus.SummaryVec
 	lookupBytes     *prometheus.CounterVec
 	lookupRetries   prometheus.Counter
@@ -36,6 +37,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		snapshotSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "snapshot_load_seconds", Help: "Time to load a start snapshot.", Buckets: prometheus.ExponentialBuckets(0.01, 4, 10),
 		}),
+		stageSeconds: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "stage_seconds_total", Help: "Time that chunks have spent in each stage, sampled at each report.",
+		}, []string{"stage"}),
 		lookupSeconds: factory.NewSummaryVec(prometheus.SummaryOpts{
 			Name: prefix + "lookup_seconds", Help: "Time of each round of requests to the deep buckets. The engine waits for a miss.",
 		}, []string{"kind"}),

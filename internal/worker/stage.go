@@ -18,6 +18,11 @@ const (
 	stageOutput
 )
 
+// stageNames are the values of the label of the metric stage_seconds_total.
+var stageNames = [...]string{
+	stageSnapshot: "snapshot", stageInput: "input", stageMemory: "memory", stageEngine: "engine", stageOutput: "output",
+}
+
 func (l *lease) setStage(current stage) { l.stage.Store(int32(current)) }
 func (l *lease) getStage() stage        { return stage(l.stage.Load()) }
 
@@ -31,7 +36,9 @@ func (w *worker) sampleWaits() protocol.WorkerWaits {
 	}
 	for _, l := range w.leases {
 		if l.Kind == protocol.LeaseReplay {
-			*totals[l.getStage()] += elapsed
+			current := l.getStage()
+			*totals[current] += elapsed
+			w.metrics.stageSeconds.WithLabelValues(stageNames[current]).Add(elapsed.Seconds())
 		}
 	}
 	return w.waits
