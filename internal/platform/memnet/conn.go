@@ -116,6 +116,9 @@ func (c *conn) Write(data []byte) (int, error) {
 	if err := c.awaitCapacity(); err != nil {
 		return 0, err
 	}
+	if n.observeWrite != nil {
+		n.observeWrite(c.process.host, c.peer.process.host, data)
+	}
 	if len(data) > 0 {
 		c.peer.inputBytes += len(data)
 		c.peer.input = append(c.peer.input, packet{bytes.Clone(data), c.drawArrivalTime()})

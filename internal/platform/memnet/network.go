@@ -32,6 +32,7 @@ type Network struct {
 	latency, jitter time.Duration
 	random          *rand.Rand
 	lastPort        int
+	observeWrite    func(from, to string, data []byte) // may be nil
 }
 
 // New returns a network without faults, with a one-way latency of 1 ms.
@@ -56,6 +57,11 @@ func (n *Network) SetLatency(latency, jitter time.Duration, seed uint64) {
 		n.jitter = jitter
 		n.random = rand.New(rand.NewPCG(seed, 0))
 	})
+}
+
+// ObserveWrites makes each write call observe with the two hosts. observe must not use the network or keep data.
+func (n *Network) ObserveWrites(observe func(from, to string, data []byte)) {
+	n.update(func() { n.observeWrite = observe })
 }
 
 // Block holds what the hosts in from send to those in to, until unblock is called. Nothing is

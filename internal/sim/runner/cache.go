@@ -41,5 +41,8 @@ func (o *Options) generateOnce(name string, key any, generate func(directory str
 		return "", err
 	}
 	_, err = marker.Write(encodedKey)
+	if err == nil && name != cleanRunName && o.OnInputGenerated != nil {
+		o.OnInputGenerated()
+	}
 	return directory, err
 }

@@ -48,19 +48,18 @@ func selectFiles(fault *plannedFault, process *Process, status *protocol.Status)
 }
 
 // damageFile deletes the file at path, or flips a bit in each regionBytes of it at an offset that seed determines.
-// After a flip in a real file it returns the attributes of the damaged file, which its owner may already have replaced at path.
-func damageFile(files vfs.FS, action, path string, seed uint64, regionBytes int64) (fs.FileInfo, error) {
+func damageFile(files vfs.FS, action, path string, seed uint64, regionBytes int64) error {
 	if action == scenario.ActionDeleteFile {
-		return nil, files.Remove(path)
+		return files.Remove(path)
 	}
 	file, err := files.OpenReadWrite(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
 	sizeBytes, err := file.Size()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	random, content := rand.New(rand.NewPCG(seed, 0)), make([]byte, 1)
 	for start := int64(0); start < sizeBytes && err == nil; start += regionBytes {
@@ -73,10 +72,7 @@ func damageFile(files vfs.FS, action, path string, seed uint64, regionBytes int6
 	if err == nil && regionBytes == sectorBytes {
 		_, err = file.WriteAt([]byte{damagedRecordMark}, 0)
 	}
-	if realFile, isReal := file.(existingFile); isReal && err == nil {
-		return realFile.Stat()
-	}
-	return nil, cmp.Or(err, file.Sync()) // The damage must survive a power loss.
+	return cmp.Or(err, file.Sync()) // The damage must survive a power loss.
 }
 
 // damageFiles applies fault to target. A worker's cache file need not be read again, so it need not be blamed.
@@ -89,18 +85,15 @@ func (f *plannedFault) damageFiles(target *Process, status *protocol.Status) err
 	if f.IsStoreCacheFault() { // A lookup reads only a few records.
 		regionBytes = sectorBytes
 	}
-	if f.flippedBuckets == nil {
-		f.flippedBuckets = map[string]fs.FileInfo{}
-	}
 	for index, path := range selectFiles(f, target, status) {
-		switch info, err := damageFile(files, f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
+		switch err := damageFile(files, f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
 		case err == nil && f.IsStateFileFault(): // A member restores it at its start, before it can report to a leader.
 		case err == nil:
 			if f.File != scenario.FileCache || f.IsStoreCacheFault() && !slices.Contains(f.unblamedNames, target.Name) {
 				f.unblamedNames = append(f.unblamedNames, target.Name)
 			}
-			if info != nil && f.IsStoreCacheFault() {
-				f.flippedBuckets[path] = info
+			if f.IsStoreCacheFault() && f.Action != scenario.ActionDeleteFile {
+				f.flippedBuckets = append(f.flippedBuckets, path)
 			}
 			if f.File == scenario.FileSegment && f.Action != scenario.ActionDeleteFile {
 				if f.flippedPaths == nil {
@@ -152,15 +145,26 @@ func (f *plannedFault) isBlameMissing() bool {
 // listFlippedBuckets returns the buckets that fault has damaged and that a running store still has. Its first report may name only one.
 func (i *injector) listFlippedBuckets(fault *plannedFault) []string {
 	var paths []string
-	for path, flipped := range fault.flippedBuckets {
+	for _, path := range fault.flippedBuckets {
 		isStoreDown := slices.ContainsFunc(fault.targets, func(store *Process) bool {
 			return i.affected[store] != nil && filepath.Dir(path) == store.BucketDirectory
 		})
-		if info, err := os.Stat(path); err == nil && !isStoreDown && os.SameFile(info, flipped) && info.ModTime().Equal(flipped.ModTime()) {
+		if !isStoreDown && hasDamagedRecordMark(path) {
 			paths = append(paths, path)
 		}
 	}
 	return paths
+}
+
+func hasDamagedRecordMark(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	first := make([]byte, 1)
+	_, err = file.Read(first)
+	return err == nil && first[0] == damagedRecordMark
 }
 
 // isAwaitingBlame reports whether the scrub may still find a damaged file.

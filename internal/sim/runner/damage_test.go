@@ -60,7 +60,7 @@ func TestFlipsAlwaysChangeTheContentOfASmallBucket(t *testing.T) {
 	original, path := append([]byte{0x80}, make([]byte, fileBytes-1)...), filepath.Join(t.TempDir(), "small.bucket")
 	for seed := range uint64(20) {
 		writeError := os.WriteFile(path, original, 0o600)
-		_, damageError := damageFile(existingFiles{}, scenario.ActionFlipBit, path, seed, sectorBytes)
+		damageError := damageFile(existingFiles{}, scenario.ActionFlipBit, path, seed, sectorBytes)
 		damaged, readError := os.ReadFile(path)
 		if err := errors.Join(writeError, damageError, readError); err != nil {
 			t.Fatal(err)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -41,8 +40,8 @@ type plannedFault struct {
 	unblamedNames []string
 	// flippedPaths holds, by target, the segment that the blame must name.
 	flippedPaths map[string]string
-	// flippedBuckets holds, by path, the files of a store's cache as they were after the damage.
-	flippedBuckets map[string]fs.FileInfo
+	// flippedBuckets holds the paths of the files of a store's cache that were given damagedRecordMark.
+	flippedBuckets []string
 	// lookupCounts holds the lookups that each store had answered at the last status, and
 	// earlierRetryCount those that the workers had repeated when a fault of scenario.StageLookup fired.
 	lookupCounts      map[*Process]int64

@@ -25,6 +25,9 @@ type Report struct {
 	// Figures is "emulated" if the replay time is, and otherwise "measured".
 	Figures string `json:"figures"`
 
+	// RunHash covers the log and all traffic of a run in the simulator.
+	RunHash string `json:"run_hash,omitempty"`
+
 	Outcome       string         `json:"outcome"`
 	Halt          string         `json:"halt,omitempty"`
 	Watermark     chain.Sequence `json:"watermark"`

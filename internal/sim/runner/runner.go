@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -34,6 +35,10 @@ type Options struct {
 	ChainDirectory string
 	// CacheDirectory, if set, exists and keeps chains, forks, lakes and the digests of clean runs for other runs of this build.
 	CacheDirectory string
+	// OnInputGenerated, if set, is called after this run has added a chain, a fork or a lake to the CacheDirectory.
+	OnInputGenerated func()
+	// SyncCleanly, if set, replaces CleanRun.ComputeDigest in this process.
+	SyncCleanly func(CleanRun) (chain.Hash, error)
 	// Backend defaults to children of this executable.
 	Backend Backend
 	// Timeout, unless it is 0, ends a run as stalled that has no outcome this long and StallTimeout after its last fault, despite progress.

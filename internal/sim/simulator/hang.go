@@ -7,8 +7,9 @@ import (
 	"regexp"
 	"runtime"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -100,9 +101,9 @@ func classifyGoroutines(stacks []byte) (active, blocked []byte) {
 }
 
 func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Its arguments are valid.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	var usage unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &usage) // Its arguments are valid.
+	return time.Duration(usage.Nano())
 }
 
 func dumpStacks() []byte {

@@ -3,12 +3,10 @@ package simulator
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -129,22 +127,19 @@ func listMirrorCases() map[string]mirrorCase {
 	return cases
 }
 
-// mirrorVariable holds the JSON of a mirrorRun in the environment of a child.
-const mirrorVariable = "LEDGERSYNC_SIMULATED_MIRROR_CASE"
-
 // mirrorRun names a case of listMirrorCases. An empty name selects one mirror without faults.
-type mirrorRun struct{ Name, Trust, ChainDirectory, WorkDirectory string }
+type mirrorRun struct{ Name, Trust string }
 
 // TestMirrorScenarios runs every mirror fault under each source of trust.
 func TestMirrorScenarios(t *testing.T) {
 	t.Parallel()
 	source := generatortest.GenerateFrom(t, mirrorChain)
-	expectedDigest := runMirrorChild(t, mirrorRun{Trust: scenario.TrustCheckpoints, ChainDirectory: source.Directory})
+	expectedDigest := runMirrorChild(t, mirrorRun{Trust: scenario.TrustCheckpoints}, source.Directory)
 	for name := range listMirrorCases() {
 		for _, trust := range trustModes {
 			t.Run(name+"/"+trust, func(t *testing.T) {
 				t.Parallel()
-				if actual := runMirrorChild(t, mirrorRun{Name: name, Trust: trust, ChainDirectory: source.Directory}); actual != expectedDigest {
+				if actual := runMirrorChild(t, mirrorRun{Name: name, Trust: trust}, source.Directory); actual != expectedDigest {
 					t.Errorf("content digest: expected %s, actual %s", expectedDigest, actual)
 				}
 			})
@@ -153,11 +148,11 @@ func TestMirrorScenarios(t *testing.T) {
 }
 
 // runMirrorChild runs a case in a process of its own, as [Run] requires, and returns its final content digest.
-func runMirrorChild(t *testing.T, run mirrorRun) string {
-	run.WorkDirectory = t.TempDir()
-	encoded, _ := json.Marshal(run)
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestMirrorChild$", "-test.timeout=0")
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", mirrorVariable+"="+string(encoded))
+func runMirrorChild(t *testing.T, run mirrorRun, chainDirectory string) string {
+	command := child{
+		binaryPath: getChildBinary(t), testName: "TestMirrorChild", name: run.Name + "/" + run.Trust,
+		directory: t.TempDir(), sharedDirectory: chainDirectory, parameters: run,
+	}.newCommand(t.Context())
 	var log bytes.Buffer
 	command.Stderr = &log
 	output, err := command.Output()
@@ -170,9 +165,7 @@ func runMirrorChild(t *testing.T, run mirrorRun) string {
 // TestMirrorChild is one run of TestMirrorScenarios. It prints the content digest, or else the failed checks.
 func TestMirrorChild(t *testing.T) {
 	var run mirrorRun
-	if json.Unmarshal([]byte(os.Getenv(mirrorVariable)), &run) != nil {
-		t.Skip("TestMirrorScenarios starts it")
-	}
+	readChildParameters(t, &run)
 	test := mirrorCase{mirrors: []scenario.Mirror{{}}}
 	if run.Name != "" {
 		test = listMirrorCases()[run.Name]
@@ -182,7 +175,7 @@ func TestMirrorChild(t *testing.T) {
 	}
 	var status *protocol.Status
 	options := runner.Options{
-		Scenario: test.buildScenario(run.Trust), WorkDirectory: run.WorkDirectory, ChainDirectory: run.ChainDirectory,
+		Scenario: test.buildScenario(run.Trust), WorkDirectory: getAbsolutePath("work"), ChainDirectory: getAbsolutePath(sharedLink),
 		Node: config.Node{TransientTimeout: test.transientTimeout}, RepairAfterHalt: true, SkipDataCheck: true,
 		Inspect: func(ctx context.Context, nodeURL string) (err error) {
 			status, err = getNodeStatus(ctx, nodeURL)
@@ -190,7 +183,8 @@ func TestMirrorChild(t *testing.T) {
 		},
 	}
 	log := &haltDetector{Writer: os.Stderr}
-	Run(t, options, log, func(report *runner.Report, err error) {
+	Run(t, options, log, func(ctx context.Context, options runner.Options) {
+		report, err := runner.Run(ctx, options)
 		if err == nil {
 			err = test.checkRun(report, status, log.hasHalted.Load())
 		}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ type node struct {
 }
 
 // clusterSecret is shared by all nodes, so that only its identity tells the disk of one from that of another.
-var clusterSecret = transport.GenerateSecret()
+var clusterSecret = bytes.Repeat([]byte("5e"), 32)
 
 func (b *backend) NewCluster(ctx context.Context, spec runner.ClusterSpec) (runner.Cluster, error) {
 	credentials, err := transport.DeriveCredentials(clusterSecret)

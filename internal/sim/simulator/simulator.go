@@ -11,12 +11,12 @@ import (
 	"net"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"ledgersync/internal/platform/dial"
 	"ledgersync/internal/platform/memnet"
 	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/sim/replayable"
 	"ledgersync/internal/sim/runner"
 )
 
@@ -27,24 +27,23 @@ const (
 	clientHost = "client"
 )
 
-// Run runs options.Scenario, calls finish with the result, and expects finish to end the process. It changes process-wide
-// state, and leaves goroutines behind as a killed process would. log receives the log of every role. A hang ends the process.
-func Run(t *testing.T, options runner.Options, log io.Writer, finish func(*runner.Report, error)) {
+// Run calls run with the Backend, Timeout and Diagnostics for options.Scenario, and expects it to end the process, which must be
+// one of replayable.NewCommand. It changes process-wide state, and leaves goroutines behind as a killed process would.
+// log receives the log of every role. A hang ends the process.
+func Run(t *testing.T, options runner.Options, log io.Writer, run func(context.Context, runner.Options)) {
 	// A client that lacks the simulated dialer must fail instead of resolving a simulated name.
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		return nil, errors.New("the request does not use the simulated network")
 	}}
 	detector := startHangDetector(options.Scenario.Name)
-	realTime := time.Now()
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(realTime)) // The bubble starts before the close times of the chain.
+	replayable.Run(t, func(t *testing.T) {
 		go detector.reportProgress()
 		slog.SetDefault(slog.New(newLogHandler(log)))
 		b := newBackend(uint64(options.Scenario.GetRunSeed()))
 		options.Backend = b
 		options.Timeout = syncTimeout
 		options.Diagnostics = logWriter{}
-		finish(runner.Run(dial.WithFunc(t.Context(), b.client.Dial), options))
+		run(dial.WithFunc(t.Context(), b.client.Dial), options)
 	})
 }
 
@@ -60,6 +59,7 @@ func newBackend(seed uint64) *backend {
 	// Jitter varies the order of messages. Its three ranges stand for one rack, one region and a congested one.
 	jitters := []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 10 * time.Millisecond}
 	b.network.SetLatency(100*time.Microsecond, jitters[seed%uint64(len(jitters))], seed)
+	b.network.ObserveWrites(runHash.addWrite)
 	b.client = b.network.StartProcess(clientHost)
 	return b
 }

@@ -1,21 +1,20 @@
 package simulator
 
 import (
-	"context"
-	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
+
 	"ledgersync/internal/sim/campaign"
 	"ledgersync/internal/sim/checker"
-	"ledgersync/internal/sim/runner"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/testutil"
 )
@@ -27,20 +26,90 @@ var (
 		strings.Join(campaign.ListSimulatedKinds(), ","),
 		"comma-separated kinds of scenario to draw from each seed",
 	)
-	files       = flag.String("files", "", "comma-separated patterns of scenario files to run too, relative to the module")
-	repeatCount = flag.Int("repeat", 1, "runs of each scenario, since a seed does not fix the order of events")
-	parallelism = flag.Int("jobs", runtime.GOMAXPROCS(0), "scenarios that run at once")
-	output      = flag.String("output", "", "new directory for the failed runs (default: a temporary one, kept after a failure)")
-	isStrict    = flag.Bool("strict", false, "also fail for a fault that did not fire, and for the liveness and blame of sources")
+	files          = flag.String("files", "", "comma-separated patterns of scenario files to run too, relative to the module")
+	repeatCount    = flag.Int("repeat", 1, "runs of each scenario, each with another order of events")
+	onlyName       = flag.String("only", "", "name of the one run to keep of those that the other flags select, such as members-17.3")
+	parallelism    = flag.Int("jobs", runtime.GOMAXPROCS(0), "scenarios that run at once")
+	output         = flag.String("output", "", "new directory for all runs (default: a temporary one, for the failed runs)")
+	replayInterval = flag.Int("replay-every", 5, "replay every Nth run under other conditions, and require the same hash; 0 replays none")
+	isStrict       = flag.Bool("strict", false, "also fail for a fault that did not fire, and for the liveness and blame of sources")
 )
-
-// childVariable holds the JSON of a childRun in the environment of a child.
-const childVariable = "LEDGERSYNC_SIMULATED_RUN"
-
-type childRun struct{ ScenarioPath, ReportPath, WorkDirectory, CacheDirectory string }
 
 // TestCampaign runs each scenario in a child process, so that a panic or a hang fails only that one.
 func TestCampaign(t *testing.T) {
+	options := campaign.Options{
+		Scenarios: collectScenarios(t), Directory: *output, Parallelism: *parallelism, Output: os.Stdout,
+		ReportsOnlyFailures: *output == "", NewCommand: newScenarioCommand(t, getCacheDirectory(t)), IsTolerated: isTolerated,
+	}
+	if options.Directory == "" {
+		options.Directory = makeOutputDirectory(t)
+	}
+	results, err := campaign.Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	failedNames, err := campaign.WriteSummary(os.Stdout, results)
+	fmt.Printf("The hash of all runs is %016x.\n", hashResults(results))
+	if err != nil || len(failedNames) > 0 {
+		t.Fatalf("%.1000s failed (error %v); the scenarios, logs and histories are in %s. Add -only NAME to replay one exactly",
+			strings.Join(failedNames, ", "), err, options.Directory)
+	}
+	if *replayInterval > 0 {
+		checkReplays(t, options, results)
+	}
+}
+
+// makeOutputDirectory returns a directory that is kept if the test fails.
+func makeOutputDirectory(t *testing.T) string {
+	directory, err := os.MkdirTemp("", "ledgersync-simulator-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if !t.Failed() {
+			_ = os.RemoveAll(directory)
+		}
+	})
+	return directory
+}
+
+func hashResults(results []campaign.Result) uint64 {
+	digest := xxhash.New()
+	for _, result := range results {
+		if result.Report != nil {
+			fmt.Fprintln(digest, result.Name, result.Report.RunHash)
+		}
+	}
+	return digest.Sum64()
+}
+
+// checkReplays runs some scenarios again: in another directory, with a full cache, other collections and the debug log.
+func checkReplays(t *testing.T, options campaign.Options, results []campaign.Result) {
+	scenarios := options.Scenarios
+	var expected []campaign.Result
+	options.Scenarios = nil
+	for index := 0; index < len(results); index += *replayInterval {
+		options.Scenarios = append(options.Scenarios, scenarios[index])
+		expected = append(expected, results[index])
+	}
+	options.Directory = t.TempDir()
+	options.Output = io.Discard
+	options.NewCommand = newScenarioCommand(t, getCacheDirectory(t), "GOGC=70", "LEDGERSYNC_LOG_LEVEL=debug")
+	replays, err := campaign.Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, replay := range replays {
+		if replay.Err != nil {
+			t.Errorf("the replay of %s failed: %v", replay.Name, replay.Err)
+		} else if actual := replay.Report.RunHash; actual != expected[index].Report.RunHash {
+			t.Errorf("hash of the replay of %s: expected %s, actual %s; see \"Replays\" in docs/simulation.md",
+				replay.Name, expected[index].Report.RunHash, actual)
+		}
+	}
+}
+
+func collectScenarios(t *testing.T) []*scenario.Scenario {
 	var paths []string
 	for pattern := range strings.FieldsFuncSeq(*files, func(character rune) bool { return character == ',' }) {
 		if !filepath.IsAbs(pattern) {
@@ -56,38 +125,22 @@ func TestCampaign(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := campaign.Options{
-		Scenarios: repeatScenarios(scenarios, *repeatCount), Directory: *output, Parallelism: *parallelism,
-		Output: os.Stdout, ReportsOnlyFailures: true, NewCommand: newChildCommand(t.TempDir()), IsTolerated: isTolerated,
+	scenarios = repeatScenarios(scenarios, *repeatCount)
+	if *onlyName == "" {
+		return scenarios
 	}
-	if options.Directory == "" {
-		if options.Directory, err = os.MkdirTemp("", "ledgersync-simulator-"); err != nil {
-			t.Fatal(err)
-		}
+	index := slices.IndexFunc(scenarios, func(description *scenario.Scenario) bool { return description.Name == *onlyName })
+	if index < 0 {
+		t.Fatalf("-only: the other flags select no run named %q", *onlyName)
 	}
-	results, err := campaign.Run(t.Context(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	failedNames, err := campaign.WriteSummary(os.Stdout, results)
-	if err != nil || len(failedNames) > 0 {
-		t.Fatalf(
-			"%.1000s failed (error %v); the scenarios, logs and histories are in %s",
-			strings.Join(failedNames, ", "),
-			err,
-			options.Directory,
-		)
-	}
-	if *output == "" {
-		_ = os.RemoveAll(options.Directory)
-	}
+	return scenarios[index:][:1]
 }
 
 func isTolerated(violation checker.Violation) bool {
 	return !*isStrict && (violation.ConcernsSource || violation.Kind == checker.ViolationFaultNotFired)
 }
 
-// repeatScenarios returns count copies of each scenario, with distinct names.
+// repeatScenarios returns count copies of each scenario, with distinct names. The name determines the order of events.
 func repeatScenarios(scenarios []*scenario.Scenario, count int) (repeated []*scenario.Scenario) {
 	for index := range count {
 		for _, original := range scenarios {
@@ -99,42 +152,4 @@ func repeatScenarios(scenarios []*scenario.Scenario, count int) (repeated []*sce
 		}
 	}
 	return repeated
-}
-
-func newChildCommand(cacheDirectory string) campaign.CommandFunc {
-	return func(ctx context.Context, executable, scenarioPath, reportPath, workDirectory string) *exec.Cmd {
-		encoded, _ := json.Marshal(childRun{scenarioPath, reportPath, workDirectory, cacheDirectory})
-		command := exec.CommandContext(ctx, executable, "-test.run=^TestChild$", "-test.timeout=0")
-		// One thread is the cheapest, and a run is too short for frequent collections to pay.
-		command.Env = append([]string{"GOMAXPROCS=1", "GOGC=300", "GODEBUG=tracebacklabels=1"}, os.Environ()...)
-		command.Env = append(command.Env, childVariable+"="+string(encoded))
-		return command
-	}
-}
-
-// TestChild is one run of TestCampaign.
-func TestChild(t *testing.T) {
-	var run childRun
-	if json.Unmarshal([]byte(os.Getenv(childVariable)), &run) != nil {
-		t.Skip("TestCampaign starts it")
-	}
-	description, err := scenario.ReadFile(run.ScenarioPath)
-	if err != nil {
-		t.Fatal(err)
-	}
-	options := runner.Options{
-		Scenario: description, WorkDirectory: run.WorkDirectory, CacheDirectory: run.CacheDirectory,
-		FollowLedgers: 2, CompareWithCleanRun: true, RepairAfterHalt: true,
-	}
-	Run(t, options, os.Stdout, func(report *runner.Report, err error) {
-		if err == nil {
-			encoded, encodeError := json.Marshal(report)
-			err = errors.Join(encodeError, os.WriteFile(run.ReportPath, encoded, 0o644), report.WriteText(os.Stdout))
-		}
-		if err != nil {
-			fmt.Println("ledgersync sim run:", err)
-			os.Exit(1)
-		}
-		os.Exit(0)
-	})
 }
