@@ -15,30 +15,7 @@ import (
 // searchAccountLedgers is Backend.SearchLedgers for key, an account or balance key of account, together with
 // the ledgers whose contract events name the account. Transfers that cancel within one call leave no other key.
 func (h *Handler) searchAccountLedgers(ctx context.Context, account [32]byte, key index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error] {
-	return mergeLedgers(h.backend.SearchLedgers(ctx, key, within, order, batchSize), h.backend.SearchLedgers(ctx, index.NewAccountTopicKey(account), within, order, batchSize), order)
-}
-
-// mergeLedgers yields the union of two sequences of ledgers that are sorted by order, and ends after yielding an error.
-func mergeLedgers(first, second iter.Seq2[chain.Sequence, error], order index.Order) iter.Seq2[chain.Sequence, error] {
-	return func(yield func(chain.Sequence, error) bool) {
-		pullSecond, stop := iter.Pull2(second)
-		defer stop()
-		next, nextError, hasNext := pullSecond()
-		for sequence, err := range first {
-			for err == nil && hasNext && (nextError != nil || next == sequence || (next < sequence) == (order == index.Ascending)) {
-				if (nextError != nil || next != sequence) && (!yield(next, nextError) || nextError != nil) {
-					return
-				}
-				next, nextError, hasNext = pullSecond()
-			}
-			if !yield(sequence, err) || err != nil {
-				return
-			}
-		}
-		for hasNext && yield(next, nextError) && nextError == nil {
-			next, nextError, hasNext = pullSecond()
-		}
-	}
+	return h.backend.SearchUnion(ctx, []index.Key{key, index.NewAccountTopicKey(account)}, within, order, batchSize)
 }
 
 func (h *Handler) readActivity(ctx context.Context, scope statement.Scope, sequence chain.Sequence) (*statement.Activity, error) {

@@ -68,6 +68,9 @@ type Backend interface {
 	FindTransaction(ctx context.Context, hash chain.Hash) (*reader.Transaction, error)
 	FindTransactionUpTo(ctx context.Context, hash chain.Hash, last chain.Sequence) (*reader.Transaction, error)
 	SearchLedgers(ctx context.Context, key index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error]
+	SearchUnion(ctx context.Context, keys []index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error]
+	SearchMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) ([]index.Candidate, uint64, error)
+	ReadMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) ([]reader.EntryVersion, uint64, error)
 	SearchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error)
 	ReadBalances(ctx context.Context, selections []reader.BalanceSelection) ([]reader.EntryVersion, error)
 	SearchHolders(ctx context.Context, asset ledgerview.Asset, after index.Holder, asOf chain.Sequence, limit int) ([]index.Holder, error)

@@ -28,9 +28,10 @@ type faultyBackend struct {
 
 var faultyLedgers = chain.Range{First: 985, Last: 995}
 
-func (b *faultyBackend) SearchLedgers(ctx context.Context, key index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error] {
+func (b *faultyBackend) SearchUnion(ctx context.Context, keys []index.Key, within chain.Range, order index.Order, batchSize int,
+) iter.Seq2[chain.Sequence, error] {
 	return func(yield func(chain.Sequence, error) bool) {
-		for sequence, err := range b.Backend.SearchLedgers(ctx, key, within, order, batchSize) {
+		for sequence, err := range b.Backend.SearchUnion(ctx, keys, within, order, batchSize) {
 			if faultyLedgers.Contains(sequence) && b.failureCount.Add(-1) >= 0 {
 				err = reader.ErrUnavailable
 			}

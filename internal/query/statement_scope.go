@@ -92,7 +92,8 @@ func (h *Handler) searchStatementLedgers(ctx context.Context, r *statementReques
 	case r.account.IsMuxed:
 		return searchKey(index.NewMuxedKey(account, r.account.MuxedID))
 	case r.memoID != nil:
-		return mergeLedgers(searchKey(index.NewMemoKey(account, r.memo)), searchKey(index.NewMuxedKey(account, *r.memoID)), index.Ascending)
+		keys := []index.Key{index.NewMemoKey(account, r.memo), index.NewMuxedKey(account, *r.memoID)}
+		return h.backend.SearchUnion(ctx, keys, within, index.Ascending, batchSize)
 	case r.memo != "":
 		return searchKey(index.NewMemoKey(account, r.memo))
 	case r.selectsOwnAsset():

@@ -183,7 +183,11 @@ func checkTransactions(t *testing.T, passphrase string, ledger *chain.Ledger) (t
 		}
 		expectedHashes = append(expectedHashes, hashes...)
 	}
-	requireNoError(t, ledgerview.VisitHashes(ledger.Results, func(hash chain.Hash) { actualHashes = append(actualHashes, hash) }))
+	requireNoError(t, ledgerview.VisitResults(ledger.Results, func(transaction ledgerview.Transaction) {
+		if actualHashes = append(actualHashes, transaction.Hash); !transaction.InnerHash.IsZero() {
+			actualHashes = append(actualHashes, transaction.InnerHash)
+		}
+	}))
 	if !slices.Equal(actualHashes, expectedHashes) {
 		t.Fatalf("ledger %d: expected hashes %v, actual %v", ledger.Sequence, expectedHashes, actualHashes)
 	}

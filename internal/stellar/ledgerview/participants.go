@@ -34,8 +34,10 @@ type EnvelopeVisitor struct {
 	// arguments of a contract call, or in an authorization entry. Asset issuers and
 	// signers are not visited as such. Accounts may repeat.
 	VisitAccount func(Account)
-	// VisitOperation may be nil.
-	VisitOperation func(xdr.OperationBodyView)
+	// StartOperations, which may be nil, receives the transaction's source once that and the fee source were visited.
+	StartOperations func(source [32]byte)
+	// VisitOperation, which may be nil, receives each operation with its effective source once its accounts were visited.
+	VisitOperation func(source [32]byte, body xdr.OperationBodyView)
 }
 
 // VisitEnvelope visits a TransactionEnvelope. The visitor may use the Must accessors of views.
@@ -47,14 +49,19 @@ func VisitEnvelope(envelope []byte, visitor EnvelopeVisitor) error {
 			visit(parseAccount(view.MustFeeBump().MustTx().MustFeeSource().MustRaw()))
 		}
 		transaction := view.MustTransaction()
-		visit(parseAccount(transaction.MustSourceAccount().MustRaw()))
+		transactionSource := parseAccount(transaction.MustSourceAccount().MustRaw())
+		if visit(transactionSource); visitor.StartOperations != nil {
+			visitor.StartOperations(transactionSource.Key)
+		}
 		for operation := range transaction.MustOperations().MustIter() {
-			if source, isPresent := operation.MustSourceAccount().MustUnwrap(); isPresent {
-				visit(parseAccount(source.MustRaw()))
+			source := transactionSource
+			if encoded, isPresent := operation.MustSourceAccount().MustUnwrap(); isPresent {
+				source = parseAccount(encoded.MustRaw())
+				visit(source)
 			}
 			body := operation.MustBody()
 			if visit.visitCounterparties(body); visitor.VisitOperation != nil {
-				visitor.VisitOperation(body)
+				visitor.VisitOperation(source.Key, body)
 			}
 		}
 	})

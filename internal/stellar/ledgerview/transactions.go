@@ -82,14 +82,11 @@ func walkResults(record []byte, visit func(Transaction) bool) error {
 	return nil
 }
 
-// VisitHashes calls visit with each hash under which FindTransaction finds a
-// transaction of results, a TransactionHistoryResultEntry or nil.
-func VisitHashes(results []byte, visit func(chain.Hash)) error {
+// VisitResults calls visit with the Index, the hashes and the Result of each transaction
+// of results, a TransactionHistoryResultEntry or nil.
+func VisitResults(results []byte, visit func(Transaction)) error {
 	return walkResults(results, func(transaction Transaction) bool {
-		visit(transaction.Hash)
-		if !transaction.InnerHash.IsZero() {
-			visit(transaction.InnerHash)
-		}
+		visit(transaction)
 		return true
 	})
 }

@@ -26,18 +26,22 @@ var builderPool = sync.Pool{New: func() any { return new(Builder) }}
 // NewBuilder returns an empty Builder for the ledgers of one network.
 func NewBuilder(networkID chain.Hash) *Builder {
 	b := builderPool.Get().(*Builder)
-	b.networkID, b.ledgerKeys = networkID, ledgerKeys{envelopes: b.envelopes, usedKeySlots: b.usedKeySlots, assets: map[string]*assetState{}}
+	b.networkID = networkID
+	b.ledgerKeys.reset()
 	return b
 }
 
 // AddBucket adds a bucket that is new at checkpoint.
 func (b *Builder) AddBucket(hash chain.Hash, checkpoint chain.Sequence) {
-	b.entries = append(b.entries, Entry{Key: NewBucketKey(hash), Ledger: checkpoint})
+	b.entries = append(b.entries, newEntry(NewBucketKey(hash), checkpoint))
 }
 
 // Finish writes the run to output. The Builder must not be used afterwards.
 func (b *Builder) Finish(output io.Writer) error {
-	b.writer = runWriter{output: output, buffer: b.writer.buffer[:0], prefixes: b.writer.prefixes[:0], filterLines: b.writer.filterLines}
+	b.writer = runWriter{
+		output: output, buffer: b.writer.buffer[:0], entries: b.writer.entries[:0],
+		prefixes: b.writer.prefixes[:0], filterLines: b.writer.filterLines,
+	}
 	b.orderEntries()
 	// minWindowLength entries fit the CPU's cache, and their loads overlap.
 	const minWindowLength = 512
@@ -90,6 +94,7 @@ func (b *Builder) writeWindow(offset uint32, digitEnds []uint32) {
 		}
 		start = end
 	}
+	markRepeatedMembers(b.window)
 	for i := range b.window {
 		b.writer.addEntry(&b.window[i])
 	}

@@ -13,7 +13,7 @@ import (
 	"ledgersync/internal/stellar/ledgerview"
 )
 
-// This file holds the key rules. A change to the keys that it adds needs a new KeyRulesVersion.
+// This file, participants.go and lists.go hold the key rules. A change to the keys that they add needs a new KeyRulesVersion.
 
 // recentSlotCount is the size of the direct-mapped tables of ledgerKeys.
 const recentSlotCount = 1024
@@ -28,13 +28,25 @@ type ledgerKeys struct {
 	usedKeySlots   []uint16
 	recentAccounts [recentSlotCount]recentAccount
 	assets         map[string]*assetState
+	// assetContracts has the contracts with an event that named their asset.
+	assetContracts map[[32]byte]struct{}
+	participants   participantState
+}
+
+// reset keeps only the buffers of l.
+func (l *ledgerKeys) reset() {
+	*l = ledgerKeys{
+		envelopes: l.envelopes, usedKeySlots: l.usedKeySlots, participants: l.participants,
+		assets: map[string]*assetState{}, assetContracts: map[[32]byte]struct{}{},
+	}
 }
 
 // recentAccount keeps the key of an account across ledgers.
 type recentAccount struct {
-	account [32]byte
-	prefix  uint64         // of its NewAccountKey; 0 in an empty slot
-	ledger  chain.Sequence // the last for which that key was added
+	account    [32]byte
+	prefix     uint64         // of its NewAccountKey; 0 in an empty slot
+	ledger     chain.Sequence // the last for which that key was added
+	entryIndex uint32         // of that entry in Builder.entries
 }
 
 type assetState struct {
@@ -51,7 +63,15 @@ func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledg
 	if length := len(b.entries); cap(b.entries) < length+length/16 { // append grows a large slice by only a quarter
 		b.entries = slices.Grow(b.entries, length)
 	}
-	err := ledgerview.VisitHashes(ledger.Results, func(hash chain.Hash) { b.addKey(NewTransactionKey(hash)) })
+	b.participants.startLedger(ledger.Meta != nil)
+	err := ledgerview.VisitResults(ledger.Results, b.addResult)
+	if err == nil && ledger.Meta != nil { // The meta gives the outcomes of the envelopes, so it goes first.
+		err = ledgerview.VisitLedgerMeta(ledger.Meta, ledgerview.MetaVisitor{VisitEvent: b.addEvent, VisitChange: func(change *ledgerview.Change) {
+			if b.addChange(change); visitChange != nil {
+				visitChange(change)
+			}
+		}})
+	}
 	if err == nil {
 		b.envelopes, err = archive.AppendEnvelopes(b.envelopes[:0], ledger.Transactions)
 	}
@@ -59,13 +79,6 @@ func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledg
 		err = b.addEnvelopes(ledger.Meta != nil)
 	}
 	clear(b.envelopes)
-	if err == nil && ledger.Meta != nil {
-		err = ledgerview.VisitLedgerMeta(ledger.Meta, ledgerview.MetaVisitor{VisitEvent: b.addEvent, VisitChange: func(change *ledgerview.Change) {
-			if b.addChange(change); visitChange != nil {
-				visitChange(change)
-			}
-		}})
-	}
 	for _, slot := range b.usedKeySlots {
 		b.recentKeys[slot] = nil
 	}
@@ -76,21 +89,32 @@ func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledg
 	return nil
 }
 
-func (b *Builder) addKey(key Key) { b.entries = append(b.entries, Entry{Key: key, Ledger: b.sequence}) }
+func (b *Builder) addKey(key Key) { b.entries = append(b.entries, newEntry(key, b.sequence)) }
+
+func (b *Builder) addResult(transaction ledgerview.Transaction) {
+	b.addKey(NewTransactionKey(transaction.Hash))
+	if !transaction.InnerHash.IsZero() {
+		b.addKey(NewTransactionKey(transaction.InnerHash))
+	}
+	b.participants.addResult(&transaction)
+}
 
 // addEnvelopes adds the keys of statements and events only if hasMeta, since both need meta.
 func (b *Builder) addEnvelopes(hasMeta bool) (err error) {
 	visitor := ledgerview.EnvelopeVisitor{VisitAccount: func(account ledgerview.Account) {
-		b.addAccount(account.Key)
+		b.participants.named = append(b.participants.named, account.Key)
 		if hasMeta && b.memo != "" {
 			b.addKey(NewMemoKey(account.Key, b.memo))
 		}
 		if hasMeta && account.IsMuxed {
 			b.addKey(NewMuxedKey(account.Key, account.MuxedID))
 		}
+	}, StartOperations: b.addSources, VisitOperation: func(source [32]byte, body xdr.OperationBodyView) {
+		if b.addParticipants(source, body); hasMeta {
+			b.addOperation(body)
+		}
 	}}
 	if hasMeta {
-		visitor.VisitOperation = b.addOperation
 		b.addAsset([]byte(ledgerview.NativeAsset)) // of the fees
 	}
 	for _, envelope := range b.envelopes {
@@ -127,8 +151,10 @@ func (b *Builder) addChange(change *ledgerview.Change) {
 	owner, _ := ledgerview.GetOwner(change.Key)
 	entryType := change.GetEntryType()
 	if change.ChangesBalance() || entryType == xdr.LedgerEntryTypeOffer {
-		b.addAccount(owner)
+		b.addAccount(owner, flagHistory)
 	}
+	b.addChangedParticipant(change)
+	visitLists(change, b.addMember)
 	if change.IsCreation && entryType == xdr.LedgerEntryTypeTrustline {
 		b.addKey(newHolderKey(change.Key))
 	}
@@ -145,14 +171,16 @@ func (b *Builder) addChange(change *ledgerview.Change) {
 }
 
 func (b *Builder) addEvent(_ int, event xdr.ContractEventView) {
-	if contractID, isPresent := event.MustContractId().MustUnwrap(); isPresent {
-		b.addKey(NewContractKey(chain.Hash(contractID.MustRaw())))
-	}
-	topicCount := 0
+	topics := make([]xdr.ScValView, 0, maxIndexedTopics)
 	for topic := range event.MustBody().MustV0().MustTopics().MustIter() {
-		if topicCount++; topicCount <= maxIndexedTopics {
+		if len(topics) < maxIndexedTopics {
+			topics = append(topics, topic)
 			b.addKey(newTopicKey(topic.MustRaw()))
 		}
+	}
+	if contractID, isPresent := event.MustContractId().MustUnwrap(); isPresent {
+		b.addKey(NewContractKey(chain.Hash(contractID.MustRaw())))
+		b.addTransfer([32]byte(contractID.MustRaw()), topics)
 	}
 	if recipient, isFound := ledgerview.GetMuxedRecipient(event); isFound {
 		b.addKey(NewMuxedKey(recipient.Key, recipient.MuxedID))
@@ -168,11 +196,13 @@ func (b *Builder) findAccount(account [32]byte) *recentAccount {
 	return slot
 }
 
-func (b *Builder) addAccount(account [32]byte) {
-	if slot := b.findAccount(account); slot.ledger != b.sequence {
-		slot.ledger = b.sequence
+func (b *Builder) addAccount(account [32]byte, flags Flags) {
+	slot := b.findAccount(account)
+	if slot.ledger != b.sequence {
+		slot.ledger, slot.entryIndex = b.sequence, uint32(len(b.entries))
 		b.addKey(Key{Prefix: slot.prefix})
 	}
+	b.entries[slot.entryIndex].Flags |= flags
 }
 
 // addAsset adds the contract key under which the classic events of asset are found.

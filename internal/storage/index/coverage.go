@@ -24,13 +24,19 @@ const (
 	PartHistory = iota
 	// PartRecent holds the highest ledgers, so it is all that a new ledger at the tip changes.
 	PartRecent
-	// PartOutdated is indexed under older key rules. It counts only for keys with Key.HasStableRules.
-	PartOutdated
+	// PartRules2 and PartRules1 are indexed under those older key rules. See CountValidParts.
+	PartRules2
+	PartRules1
 	// PartUnstitched is searched too, but its content may not be the node's, so a miss in it proves nothing.
 	PartUnstitched
 	// PartCount is the number of parts.
 	PartCount
 )
+
+// CountValidParts returns how many of the first parts prove a miss for a key whose Key.GetMinRulesVersion is minRulesVersion.
+func CountValidParts(minRulesVersion uint32) int {
+	return PartRules2 + KeyRulesVersion - int(minRulesVersion)
+}
 
 // Coverage is the ledgers that the searches of a Snapshot cover. Its parts may overlap.
 type Coverage [PartCount]*CoveragePart
@@ -101,8 +107,10 @@ func (t *coverageTable) selectPart(ledgers chain.Range, owner *run, isUnstitched
 	switch {
 	case isUnstitched:
 		return &t.parts[PartUnstitched]
+	case owner.rulesVersion == 2:
+		return &t.parts[PartRules2]
 	case owner.isOutdated():
-		return &t.parts[PartOutdated]
+		return &t.parts[PartRules1]
 	case ledgers.First < t.recentStart:
 		return &t.parts[PartHistory]
 	}

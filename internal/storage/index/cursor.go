@@ -59,9 +59,9 @@ func (c *cursor) loadPartition(index int) bool {
 	offset := current.dataOffset
 	c.blockOffsets = append(c.blockOffsets[:0], offset)
 	for i := range int(current.blockCount) {
-		sizeBytes := byteOrder.Uint32(c.fences[i*fenceBytes+fixedEntryBytes:])
+		sizeBytes := byteOrder.Uint16(c.fences[i*fenceBytes+fixedEntryBytes:])
 		offset += int64(sizeBytes)
-		if sizeBytes <= checksumBytes || sizeBytes > maxBlockBytes || offset > current.fenceOffset {
+		if sizeBytes <= checksumBytes || offset > current.fenceOffset {
 			c.err = newCorruptionError("block %d of partition %d has size %d", i, index, sizeBytes)
 			return false
 		}
@@ -92,8 +92,13 @@ func (c *cursor) loadBlock(index int) bool {
 	if payload, c.err = c.reader.verifyOrRestore(c.window[start-c.windowOffset:end-c.windowOffset], start); c.err != nil {
 		return false
 	}
-	c.entries, c.err = appendBlockEntries(c.entries[:0], payload)
-	if c.err == nil && c.entries[0] != parseFixedEntry(c.fences[index*fenceBytes:]) {
+	first := parseFixedEntry(c.fences[index*fenceBytes:])
+	if c.reader.rulesVersion >= firstPackedVersion {
+		c.entries, c.err = parsePackedBlock(c.entries, payload, first.Key)
+	} else {
+		c.entries, c.err = appendLegacyEntries(c.entries[:0], payload)
+	}
+	if c.err == nil && compareEntries(c.entries[0], first) != 0 {
 		c.err = newCorruptionError("block %d of partition %d does not start with its fence", index, c.partition)
 	}
 	c.block = index
@@ -130,7 +135,7 @@ func (c *cursor) seekAtOrAbove(target *Entry) bool {
 	if !c.seekAtOrBelow(target) {
 		return c.seekFirst()
 	}
-	return *c.getEntry() == *target || c.moveNext()
+	return !c.getEntry().isLess(target) || c.moveNext()
 }
 
 func (c *cursor) moveNext() bool {
@@ -160,4 +165,36 @@ func (c *cursor) movePrevious() bool {
 	}
 	c.entryIndex = len(c.entries) - 1
 	return isLoaded
+}
+
+// skipUnflagged moves in order, unless the current entry has one of flags, to the next that has.
+// It reads no block without such an entry, and returns false if there is none up to end.
+func (c *cursor) skipUnflagged(flags Flags, order Order, end *Entry) bool {
+	step := 1 - 2*int(order)
+	isBeyondEnd := func(entry *Entry) bool { return compareEntries(*entry, *end) == step }
+	for {
+		for ; c.entryIndex >= 0 && c.entryIndex < len(c.entries); c.entryIndex += step {
+			if c.getEntry().Flags&flags != 0 {
+				return true
+			}
+		}
+		for block := c.block; ; {
+			if first := parseFixedEntry(c.fences[block*fenceBytes:]); isBeyondEnd(&first) {
+				return false
+			}
+			if block += step; block < 0 || block >= c.getBlockCount() {
+				if !c.loadPartition(c.partition + step) {
+					return false
+				}
+				block = int(order) * (c.getBlockCount() - 1)
+			}
+			if Flags(c.fences[block*fenceBytes+fenceFlagsOffset])&flags != 0 {
+				if !c.loadBlock(block) {
+					return false
+				}
+				c.entryIndex = int(order) * (len(c.entries) - 1)
+				break
+			}
+		}
+	}
 }

@@ -31,7 +31,15 @@ func NewSymbolTopicKey(name xdr.ScSymbol) Key {
 
 // NewAccountTopicKey returns the key of the ledgers with a contract call's event that has account among its indexed topics.
 func NewAccountTopicKey(account [32]byte) Key {
-	address := xdr.ScAddress{AccountId: &xdr.AccountId{Ed25519: new(xdr.Uint256(account))}}
+	return newAddressTopicKey(xdr.ScAddress{AccountId: &xdr.AccountId{Ed25519: new(xdr.Uint256(account))}})
+}
+
+// NewContractTopicKey is NewAccountTopicKey for the address of a contract.
+func NewContractTopicKey(contractID chain.Hash) Key {
+	return newAddressTopicKey(xdr.ScAddress{Type: xdr.ScAddressTypeScAddressTypeContract, ContractId: new(xdr.ContractId(contractID))})
+}
+
+func newAddressTopicKey(address xdr.ScAddress) Key {
 	topic, _ := xdr.ScVal{Type: xdr.ScValTypeScvAddress, Address: &address}.MarshalBinary() // every field is set
 	return newTopicKey(topic)
 }

@@ -32,22 +32,31 @@ func listEvents(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) (event
 	return events
 }
 
+// buildLedgerKeys returns a function that reports whether a search for a key finds ledger.
+func buildLedgerKeys(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) func(Key) bool {
+	builder, keys := NewBuilder(networkID), map[Key]Flags{}
+	requireNoError(t, builder.AddLedger(ledger))
+	for _, entry := range builder.entries {
+		keys[entry.Key] |= entry.Flags
+	}
+	requireNoError(t, builder.Finish(io.Discard))
+	return func(key Key) bool {
+		flags, isPresent := keys[key.getStored(KeyRulesVersion)]
+		return isPresent && flags&key.getFlags() == key.getFlags()
+	}
+}
+
 func TestEveryEventOfRealLedgersHasItsKeys(t *testing.T) {
 	recordingtest.RunOnEveryFile(t, func(t *testing.T, file *recordingtest.File) {
 		for _, recorded := range file.Chains {
 			for _, ledger := range recorded.Ledgers {
-				builder, keys := NewBuilder(file.NetworkID), map[Key]bool{}
-				requireNoError(t, builder.AddLedger(&ledger))
-				for _, entry := range builder.entries {
-					keys[entry.Key] = true
-				}
-				requireNoError(t, builder.Finish(io.Discard))
+				hasKey := buildLedgerKeys(t, &ledger, file.NetworkID)
 				for _, event := range listEvents(t, &ledger, file.NetworkID) {
-					if event.ContractId != nil && !keys[NewContractKey(chain.Hash(*event.ContractId))] {
+					if event.ContractId != nil && !hasKey(NewContractKey(chain.Hash(*event.ContractId))) {
 						t.Fatalf("ledger %d lacks the contract key of event %v", ledger.Sequence, event)
 					}
 					for _, topic := range event.Body.V0.Topics[:min(maxIndexedTopics, len(event.Body.V0.Topics))] {
-						if candidates, err := ListTopicKeys(file.NetworkID, topic); !slices.ContainsFunc(candidates, func(key Key) bool { return keys[key] }) {
+						if candidates, err := ListTopicKeys(file.NetworkID, topic); !slices.ContainsFunc(candidates, hasKey) {
 							t.Fatalf("ledger %d lacks a key for topic %v of event %v; error %v", ledger.Sequence, topic, event, err)
 						}
 					}

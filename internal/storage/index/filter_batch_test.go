@@ -17,7 +17,7 @@ func TestSortedKeySetsShareTheirReads(t *testing.T) {
 	for account := range accountCount {
 		keySets = append(keySets, NewTrustLineSet(getTestHash(account)))
 		if key := getTrustLineKey(account, 0); account%2 == 0 {
-			entries, expected[key] = append(entries, Entry{key, 3}, Entry{key, 5}, Entry{key, 9}), 5
+			entries, expected[key] = append(entries, Entry{Key: key, Ledger: 3}, Entry{Key: key, Ledger: 5}, Entry{Key: key, Ledger: 9}), 5
 		}
 	}
 	snapshot, source := newSingleRunSnapshot(t, entries)

@@ -13,7 +13,7 @@ import (
 // mergeHashes returns a file of count transaction hashes, and its keys. All such files have one layout.
 func mergeHashes(t *testing.T, firstNumber, count int) (content []byte, entries []Entry) {
 	for number := range count {
-		entries = append(entries, Entry{Key: NewTransactionKey(getTestHash(firstNumber + number)), Ledger: 1})
+		entries = append(entries, newEntry(NewTransactionKey(getTestHash(firstNumber+number)), 1))
 	}
 	input := encodeRun(entries)
 	reader, _, err := openRun(bytes.NewReader(input), int64(len(input)))

@@ -64,7 +64,11 @@ func listTestKeys(ledger chain.Sequence) []Key {
 
 func encodeRun(entries []Entry) []byte {
 	builder := NewBuilder(chain.Hash{})
-	builder.entries = append(builder.entries, entries...)
+	for _, entry := range entries {
+		stored := newEntry(entry.Key, entry.Ledger)
+		stored.Flags |= entry.Flags
+		builder.entries = append(builder.entries, stored)
+	}
 	var run bytes.Buffer
 	if err := builder.Finish(&run); err != nil {
 		panic(err)
@@ -155,7 +159,7 @@ func checkSnapshot(t failer, snapshot *Snapshot, segments []SegmentID, within ch
 			if within.Contains(ledger) {
 				expected[key] = slices.Compact(append(expected[key], ledger))
 			}
-			if key.hasSuffix() && ledger <= within.Last {
+			if key.getKind() == kindTrustLine && ledger <= within.Last {
 				newest[key] = ledger
 			}
 		}

@@ -13,12 +13,13 @@ import (
 
 // KeyRulesVersion identifies the keys that Builder derives from a ledger. A run
 // that was built under another version is rebuilt.
-const KeyRulesVersion = 2
+const KeyRulesVersion = 3
 
 // Key is a search key. Prefix is 3 bits of kind and 61 bits of a SHA-256
 // digest, so a hit is a candidate that the caller confirms against the ledger.
-// Suffix is zero except for trust lines, whose Prefix depends on the account
-// alone, and for holders, whose Prefix depends on the asset alone.
+// Trust lines, whose Prefix depends on the account alone, and holders, whose
+// Prefix depends on the asset alone, have a Suffix of 128 bits. In a List, Suffix[0]
+// is the member. For an account, Suffix[1] selects the entries with one of these Flags.
 type Key struct {
 	Prefix uint64
 	Suffix [2]uint64
@@ -28,6 +29,15 @@ type Key struct {
 type Entry struct {
 	Key    Key
 	Ledger chain.Sequence
+	Flags  Flags // do not affect the order
+}
+
+// Flags qualify the entry of an account or of a List.
+type Flags uint8
+
+// newEntry returns the entry that a search for key finds.
+func newEntry(key Key, ledger chain.Sequence) Entry {
+	return Entry{Key: key.getStored(KeyRulesVersion), Ledger: ledger, Flags: key.getFlags()}
 }
 
 // keyKind keeps the keys of one kind adjacent, which lets the few bucket keys
@@ -36,7 +46,7 @@ type keyKind uint64
 
 const (
 	kindTransaction keyKind = iota
-	kindBucket
+	kindBucket              // and the keys of a List, which have a suffix
 	kindAccount
 	kindEntry
 	kindTrustLine
@@ -61,13 +71,19 @@ func NewBucketKey(hash chain.Hash) Key { return newKey(kindBucket, hash) }
 // NewAccountKey returns the key of the ledgers with a transaction that names the
 // account, or changes one of its balances or offers. It hashes the account, since
 // a sender can choose a destination's bytes freely.
-func NewAccountKey(account [32]byte) Key { return newKey(kindAccount, sha256.Sum256(account[:])) }
+func NewAccountKey(account [32]byte) Key { return newFlaggedKey(account, flagHistory) }
+
+func newFlaggedKey(account [32]byte, flags Flags) Key {
+	return Key{Prefix: computeAccountPrefix(account), Suffix: [2]uint64{1: uint64(flags)}}
+}
 
 // NewEntryKey returns the key of the ledgers that create, modify or remove the
 // entry with ledgerKey, the XDR of a LedgerKey.
 func NewEntryKey(ledgerKey []byte) Key { return newEntryKey(ledgerKey, computeAccountPrefix) }
 
-func computeAccountPrefix(account [32]byte) uint64 { return NewAccountKey(account).Prefix }
+func computeAccountPrefix(account [32]byte) uint64 {
+	return newKey(kindAccount, sha256.Sum256(account[:])).Prefix
+}
 
 // newEntryKey is NewEntryKey with a getAccountPrefix that may cache computeAccountPrefix.
 func newEntryKey(ledgerKey []byte, getAccountPrefix func([32]byte) uint64) Key {
@@ -122,11 +138,41 @@ func NewMuxedKey(account [32]byte, muxedID uint64) Key {
 	return newTaggedKey(kindMemo, 'i', account[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), muxedID))
 }
 
-func (k *Key) hasSuffix() bool { return hasSuffix(k.Prefix) }
+func (k Key) getKind() keyKind { return keyKind(k.Prefix >> kindShift) }
 
-func hasSuffix(prefix uint64) bool {
-	kind := keyKind(prefix >> kindShift)
-	return kind == kindTrustLine || kind == kindHolder
+// hasLongSuffix reports whether the keys of the kind have 128 bits of suffix.
+func (k keyKind) hasLongSuffix() bool { return k == kindTrustLine || k == kindHolder }
+
+// hasSuffix reports whether the stored keys of the kind may have a suffix.
+func (k keyKind) hasSuffix() bool { return k.hasLongSuffix() || k == kindBucket }
+
+// getFlags returns the flags that a search for k selects, or 0 for all entries.
+func (k Key) getFlags() Flags {
+	if k.getKind() == kindAccount {
+		return Flags(k.Suffix[1])
+	}
+	return 0
+}
+
+// droppedPrefixBits is not stored for the kinds whose searches yield every candidate. The remaining
+// 45 bits of digest give a false candidate in one of 3,000 searches among 11 billion transactions.
+const droppedPrefixBits = 1<<16 - 1
+
+// getStored returns k as a run of rulesVersion has it.
+func (k Key) getStored(rulesVersion uint32) Key {
+	switch k.getKind() {
+	case kindTransaction, kindAccount, kindMemo, kindEvent:
+		if rulesVersion >= firstPackedVersion {
+			return Key{Prefix: k.Prefix &^ droppedPrefixBits}
+		}
+		return Key{Prefix: k.Prefix}
+	default:
+		return k
+	}
+}
+
+func (k *Key) isEqual(other *Key) bool {
+	return (k.Prefix^other.Prefix)|(k.Suffix[0]^other.Suffix[0])|(k.Suffix[1]^other.Suffix[1]) == 0
 }
 
 // computeBorrow returns 1 if e precedes other by key and then by ledger, and

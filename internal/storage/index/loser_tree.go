@@ -53,7 +53,7 @@ func (t *loserTree) updateWinner() {
 		loser := losers[node]
 		_, borrow := bits.Sub64(loser.ledgerAndLeaf, winner.ledgerAndLeaf, 0)
 		_, borrow = bits.Sub64(loser.prefix, winner.prefix, borrow)
-		if hasSuffix(loser.prefix) && loser.prefix == winner.prefix {
+		if keyKind(loser.prefix>>kindShift).hasSuffix() && loser.prefix == winner.prefix {
 			borrow = t.heads[uint32(loser.ledgerAndLeaf)].computeBorrow(t.heads[uint32(winner.ledgerAndLeaf)])
 		}
 		prefixSwap, otherSwap := (winner.prefix^loser.prefix)&-borrow, (winner.ledgerAndLeaf^loser.ledgerAndLeaf)&-borrow

@@ -53,7 +53,7 @@ func (s *Snapshot) SearchNewest(keySets []KeySet, asOf chain.Sequence) (map[Key]
 		candidates = candidates[:0]
 		for _, keys := range keySets {
 			isFinal := keys.FixedWords == len(keys.Key.Suffix) && newest[keys.Key] >= current.span.Last
-			if !isFinal && current.isSearchable(keys.Key.Prefix, within) {
+			if !isFinal && current.isSearchable(keys.Key, within) {
 				candidates = append(candidates, keys)
 			}
 		}
@@ -92,7 +92,7 @@ func (s *Snapshot) collectNewest(scan *cursor, keys KeySet, asOf chain.Sequence,
 // line of asset a covered ledger at or below asOf created. It may since have been removed.
 func (s *Snapshot) SearchHolders(asset ledgerview.Asset, after Holder, asOf chain.Sequence, limit int) (holders []Holder, err error) {
 	start := Entry{Key: Key{Prefix: getHolderPrefix(asset), Suffix: after}, Ledger: math.MaxUint32}
-	runs, err := s.selectRuns(start.Key.Prefix, chain.Range{First: 1, Last: asOf})
+	runs, err := s.selectRuns(start.Key, chain.Range{First: 1, Last: asOf})
 	if err != nil {
 		return nil, err
 	}

@@ -125,8 +125,8 @@ func TestFileBeyondRepairAnswersFromItsIntactBlocksUntilItIsReplaced(t *testing.
 		<-isLoadAllowed
 		return buildTestRun(id), nil
 	}
-	overwriteBytes(t, fileSystem, x.runs[0].path, 0, 32*pageBytes)
-	overwriteBytes(t, fileSystem, x.runs[0].path+paritySuffix, 0, 32*parityRecordBytes)
+	overwriteBytes(t, fileSystem, x.runs[0].path, 0, 16*pageBytes)
+	overwriteBytes(t, fileSystem, x.runs[0].path+paritySuffix, 0, 16*parityRecordBytes)
 	scrubError := x.Scrub(t.Context(), io.Discard)
 	snapshot := x.Acquire()
 	var hitCount, errorCount int

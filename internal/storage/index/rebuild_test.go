@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"slices"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,13 +25,18 @@ func setRulesVersion(t *testing.T, fileSystem vfs.FS, path string, version uint3
 	requireNoError(t, vfs.WriteFile(fileSystem, path, content))
 }
 
-func TestOutdatedRunServesOnlyStableKeysUntilItIsRebuilt(t *testing.T) {
-	fileSystem, segments := memfs.New(), listTestSegments(flushRunCount*mergeFanIn)
-	x := openTestIndex(t, fileSystem, nil)
-	addSegments(t, x, segments)
-	path := x.runs[0].path
-	requireNoError(t, x.Close())
-	setRulesVersion(t, fileSystem, path, 1)
+func TestOutdatedRunServesTheKeysOfItsRulesUntilItIsRebuilt(t *testing.T) {
+	for version, part := range map[uint32]int{1: PartRules1, 2: PartRules2} {
+		checkOutdatedRun(t, version, part)
+	}
+}
+
+// checkOutdatedRun uses a file that the last release wrote. Versions 1 and 2 have one layout.
+func checkOutdatedRun(t *testing.T, version uint32, part int) {
+	fileSystem, segments, path := memfs.New(), listTestSegments(flushRunCount*mergeFanIn), testDirectory+"/0000000000000001.run"
+	content, err := os.ReadFile("testdata/rules-2.run")
+	requireNoError(t, errors.Join(err, fileSystem.MkdirAll(testDirectory), vfs.WriteFile(fileSystem, path, content)))
+	setRulesVersion(t, fileSystem, path, version)
 
 	isLoadAllowed := make(chan struct{})
 	opened, err := Open(Options{
@@ -45,13 +50,18 @@ func TestOutdatedRunServesOnlyStableKeysUntilItIsRebuilt(t *testing.T) {
 	requireNoError(t, err)
 	defer opened.Close()
 	snapshot := opened.Acquire()
-	keys := listTestKeys(7)
-	transactionHits, transactionError := collectSearch(snapshot, keys[0], allLedgers, Ascending)
-	accountHits, accountError := collectSearch(snapshot, keys[1], allLedgers, Ascending)
-	requireNoError(t, errors.Join(transactionError, accountError, opened.Scrub(t.Context(), io.Discard)))
-	if outdated := snapshot.GetCoverage()[PartOutdated].Ranges; !slices.Equal(transactionHits, []chain.Sequence{7}) || len(accountHits) != 0 ||
-		len(listCurrentRanges(snapshot)) != 0 || len(outdated) != 1 || opened.CountPendingSegments() != len(segments) {
-		t.Errorf("expected only the transaction and outdated coverage, actual hits %v and %v, outdated ranges %v", transactionHits, accountHits, outdated)
+	keys := append(listTestKeys(7), NewParticipantKey(getTestHash(0), RolePayment, true))
+	for i, minVersion := range []uint32{1, 2, 2, 1, 3} {
+		hits, err := collectSearch(snapshot, keys[i], chain.Range{First: 7, Last: 7}, Ascending)
+		isCovered := part < CountValidParts(keys[i].GetMinRulesVersion())
+		if expected := version >= minVersion; err != nil || (len(hits) == 1) != expected || isCovered != expected {
+			t.Errorf("rules %d, key %d: expected an answer: %t; actual hits %v, coverage %t, error %v", version, i, expected, hits, isCovered, err)
+		}
+	}
+	requireNoError(t, opened.Scrub(t.Context(), io.Discard))
+	outdated := snapshot.GetCoverage()[part].Ranges
+	if len(listCurrentRanges(snapshot)) != 0 || len(outdated) != 1 || opened.CountPendingSegments() != len(segments) {
+		t.Errorf("rules %d: expected only outdated coverage, actual outdated ranges %v", version, outdated)
 	}
 	snapshot.Release()
 

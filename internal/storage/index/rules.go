@@ -8,11 +8,17 @@ import (
 // errNewerRules reports an intact run of a later release, whose keys this one may not be able to decode.
 var errNewerRules = errors.New("index run has newer key rules")
 
-// HasStableRules reports whether every KeyRulesVersion indexes k alike. An outdated
-// run answers for such a key until it is rebuilt; for any other key it covers nothing.
-func (k Key) HasStableRules() bool {
-	kind := keyKind(k.Prefix >> kindShift)
-	return kind == kindTransaction || kind == kindBucket || kind == kindEntry || kind == kindTrustLine
+// GetMinRulesVersion returns the oldest KeyRulesVersion that indexes k as the present one does. Until
+// it is rebuilt, a run of that version or a later one answers for k. An older run covers nothing for k.
+func (k Key) GetMinRulesVersion() uint32 {
+	switch kind := k.getKind(); {
+	case kind == kindBucket && k.Suffix[0] != 0, kind == kindAccount && k.getFlags() != flagHistory:
+		return 3
+	case kind == kindTransaction, kind == kindBucket, kind == kindEntry, kind == kindTrustLine:
+		return 1
+	default:
+		return 2
+	}
 }
 
 func (r *runReader) isOutdated() bool { return r.rulesVersion != KeyRulesVersion }

@@ -24,15 +24,15 @@ const (
 	runMagic = 0x5849534c
 
 	checksumBytes = 4
-	// Either limit ends a data block, which a lookup decodes whole. The entries of
-	// a frequent key take one byte each, so they reach maxBlockEntries first.
-	maxBlockEntries    = 256
-	targetBlockBytes   = 2048
-	maxBlockBytes      = targetBlockBytes + 64
+	// A lookup decodes a data block whole.
+	maxBlockEntries = 256
+	// firstPackedVersion is the first KeyRulesVersion whose blocks are bit-packed and whose entries have flags.
+	firstPackedVersion = 3
 	blocksPerPartition = 128
 
-	fixedEntryBytes   = 8 + 16 + 4              // prefix, suffix, ledger
-	fenceBytes        = fixedEntryBytes + 4     // first entry, block size
+	fixedEntryBytes   = 8 + 16 + 4          // prefix, suffix, ledger
+	fenceBytes        = fixedEntryBytes + 4 // first entry, block size u16, union of the flags u8, zero u8
+	fenceFlagsOffset  = fixedEntryBytes + 2
 	partitionRowBytes = fixedEntryBytes + 8 + 8 // first entry, fence offset, block count, filter line count
 	segmentRowBytes   = 4 + 4 + 8               // first ledger, last ledger, digest
 	trailerBytes      = 4 + 4 + 4 + 4 + checksumBytes
@@ -80,44 +80,6 @@ func parseFixedEntry(row []byte) Entry {
 		Key:    Key{Prefix: byteOrder.Uint64(row), Suffix: [2]uint64{byteOrder.Uint64(row[8:]), byteOrder.Uint64(row[16:])}},
 		Ledger: chain.Sequence(byteOrder.Uint32(row[24:])),
 	}
-}
-
-// A data block is a sequence of groups, one for each key:
-//
-//	group = prefix u64, [suffix 2×u64], ledger u32, (ledger delta uvarint > 0)*, 0x00
-//
-// appendBlockEntries decodes payload and appends its entries to entries.
-func appendBlockEntries(entries []Entry, payload []byte) ([]Entry, error) {
-	for len(payload) > 0 {
-		var entry Entry
-		if len(payload) <= 8+4 {
-			return nil, newCorruptionError("data block ends inside a group header")
-		}
-		switch entry.Key.Prefix = byteOrder.Uint64(payload); {
-		case !entry.Key.hasSuffix():
-			entry.Ledger, payload = chain.Sequence(byteOrder.Uint32(payload[8:])), payload[8+4:]
-		case len(payload) > fixedEntryBytes:
-			entry, payload = parseFixedEntry(payload), payload[fixedEntryBytes:]
-		default:
-			return nil, newCorruptionError("data block ends inside a group header")
-		}
-		for {
-			// A copy of the whole entry would wait for the stores of its fields.
-			entries = append(entries, Entry{})
-			added := &entries[len(entries)-1]
-			added.Key.Prefix, added.Key.Suffix[0], added.Key.Suffix[1], added.Ledger = entry.Key.Prefix, entry.Key.Suffix[0], entry.Key.Suffix[1], entry.Ledger
-			delta, size := binary.Uvarint(payload)
-			if size <= 0 {
-				return nil, newCorruptionError("data block has an invalid ledger delta")
-			}
-			payload = payload[size:]
-			if delta == 0 {
-				break
-			}
-			entry.Ledger += chain.Sequence(delta)
-		}
-	}
-	return entries, nil
 }
 
 // filterProbe selects one line of a blocked Bloom filter and bits within it.

@@ -39,7 +39,7 @@ func newSingleRunSnapshot(t *testing.T, entries []Entry) (*Snapshot, *countingRe
 }
 
 func TestLargeRunFindsEveryKeyAndFiltersAbsentOnes(t *testing.T) {
-	const keyCount = 45_000
+	const keyCount = 70_000
 	var entries []Entry
 	for i := range keyCount {
 		entries = append(entries, Entry{Key: NewTransactionKey(getTestHash(i)), Ledger: chain.Sequence(i + 1)})
@@ -64,10 +64,10 @@ func TestLargeRunFindsEveryKeyAndFiltersAbsentOnes(t *testing.T) {
 func TestBusyKeySpansPartitions(t *testing.T) {
 	const changeCount = 100_000
 	busy := getTrustLineKey(1, 0)
-	entries := []Entry{{getTrustLineKey(1, 1), 7}, {getTrustLineKey(1, 2), changeCount}, {getTrustLineKey(2, 0), 5}}
+	entries := []Entry{newEntry(getTrustLineKey(1, 1), 7), newEntry(getTrustLineKey(1, 2), changeCount), newEntry(getTrustLineKey(2, 0), 5)}
 	var expected []chain.Sequence
 	for ledger := chain.Sequence(1); ledger <= changeCount; ledger++ {
-		entries, expected = append(entries, Entry{busy, ledger}), append(expected, ledger)
+		entries, expected = append(entries, Entry{Key: busy, Ledger: ledger}), append(expected, ledger)
 	}
 	snapshot, source := newSingleRunSnapshot(t, entries)
 	actual, err := snapshot.SearchNewest([]KeySet{NewTrustLineSet(getTestHash(1))}, 60_000)
@@ -138,9 +138,9 @@ func BenchmarkIndex(b *testing.B) {
 				var entries []Entry
 				for j := range transactionCount {
 					ledger := chain.Sequence(1 + 256*i + j*256/transactionCount)
-					entries = append(entries, Entry{getKey(kindTransaction, uint64(i*transactionCount+j)), ledger})
+					entries = append(entries, Entry{Key: getKey(kindTransaction, uint64(i*transactionCount+j)), Ledger: ledger})
 					for _, account := range []uint64{accounts.Uint64(), accounts.Uint64()} {
-						entries = append(entries, Entry{getKey(kindAccount, account), ledger}, Entry{getKey(kindEntry, account), ledger})
+						entries = append(entries, Entry{Key: getKey(kindAccount, account), Ledger: ledger}, Entry{Key: getKey(kindEntry, account), Ledger: ledger})
 					}
 				}
 				runs[i] = encodeRun(entries)
@@ -195,12 +195,12 @@ func BenchmarkIndex(b *testing.B) {
 }
 
 func newTestCoverage(ledgers chain.Range) Coverage {
-	return Coverage{{Ranges: []chain.Range{ledgers}}, {}, {}}
+	return Coverage{{Ranges: []chain.Range{ledgers}}, {}, {}, {}, {}}
 }
 
-// TestRunHasTheBytesOfTheReleasedFormat pins the output of the writer, and that a merge writes the same entries alike.
-func TestRunHasTheBytesOfTheReleasedFormat(t *testing.T) {
-	const expected = "6b16df30cb5d92d4ab79fb6c0e874756348421aa9b2b1a7aa0d7c44984bedb15"
+// TestRunHasTheBytesOfItsRulesVersion pins the output of the writer, and that a merge writes the same entries alike.
+func TestRunHasTheBytesOfItsRulesVersion(t *testing.T) {
+	const expected = "8fa9fc9e9fabe7609c9fcec12ce079ab345edd50caab8a03598d96abbd90ca6d"
 	whole := buildTestRun(SegmentID{Range: chain.Range{First: 1, Last: 32_000}})
 	if actual := fmt.Sprintf("%x", sha256.Sum256(whole)); actual != expected {
 		t.Errorf("SHA-256 of the run: expected %s, actual %s", expected, actual)

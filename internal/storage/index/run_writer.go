@@ -1,7 +1,6 @@
 package index
 
 import (
-	"encoding/binary"
 	"io"
 	"slices"
 )
@@ -12,54 +11,35 @@ type runWriter struct {
 	salt   uint32
 	err    error // the first write error; later writes are skipped
 
-	buffer          []byte // the unwritten bytes, from bufferOffset on
-	bufferOffset    int64
-	blockStart      int // offset in buffer of the open data block
-	blockEntryCount int
-	previous        Entry
-	fences          []byte
-	prefixes        []uint64 // distinct, of the open partition
-	filterLines     []filterWords
-	directory       []byte
+	buffer       []byte // the unwritten bytes, from bufferOffset on
+	bufferOffset int64
+	blockStart   int     // offset in buffer of the next block
+	entries      []Entry // of the open data block
+	fences       []byte
+	prefixes     []uint64 // distinct, of the open partition
+	filterLines  []filterWords
+	directory    []byte
 }
 
-// addEntry adds an entry that is not less than the one before. It drops duplicates.
+// addEntry adds an entry that is not less than the one before. Equal entries become one with the flags of all.
 func (w *runWriter) addEntry(entry *Entry) {
-	isSameKey := (entry.Key.Prefix^w.previous.Key.Prefix)|(entry.Key.Suffix[0]^w.previous.Key.Suffix[0])|(entry.Key.Suffix[1]^w.previous.Key.Suffix[1]) == 0
-	if len(w.buffer) > w.blockStart {
-		if isSameKey && entry.Ledger == w.previous.Ledger {
+	if count := len(w.entries); count > 0 {
+		last := &w.entries[count-1]
+		if last.Ledger == entry.Ledger && last.Key.isEqual(&entry.Key) {
+			last.Flags |= entry.Flags
 			return
 		}
-		if len(w.buffer)-w.blockStart >= targetBlockBytes || w.blockEntryCount == maxBlockEntries {
+		if count == maxBlockEntries || last.Key.getKind() != entry.Key.getKind() {
 			w.finishBlock()
 			if len(w.fences) == blocksPerPartition*fenceBytes {
 				w.finishPartition()
 			}
 		}
 	}
-	switch {
-	case len(w.buffer) == w.blockStart:
-		w.fences = appendFixedEntry(w.fences, entry)
-		w.startGroup(entry)
-	case isSameKey:
-		w.buffer = binary.AppendUvarint(w.buffer, uint64(entry.Ledger-w.previous.Ledger))
-	default:
-		w.buffer = append(w.buffer, 0)
-		w.startGroup(entry)
-	}
-	w.previous = *entry
-	w.blockEntryCount++
-}
-
-func (w *runWriter) startGroup(entry *Entry) {
-	if entry.Key.hasSuffix() {
-		w.buffer = appendFixedEntry(w.buffer, entry)
-	} else {
-		w.buffer = byteOrder.AppendUint32(byteOrder.AppendUint64(w.buffer, entry.Key.Prefix), uint32(entry.Ledger))
-	}
-	if len(w.prefixes) == 0 || entry.Key.Prefix != w.previous.Key.Prefix {
+	if len(w.prefixes) == 0 || entry.Key.Prefix != w.prefixes[len(w.prefixes)-1] {
 		w.prefixes = append(w.prefixes, entry.Key.Prefix)
 	}
+	w.entries = append(w.entries, *entry)
 }
 
 // appendBlock appends the end of the open block's payload and its checksum.
@@ -71,9 +51,12 @@ func (w *runWriter) appendBlock(payload []byte) {
 
 func (w *runWriter) finishBlock() {
 	start := w.blockStart
-	w.blockEntryCount = 0
-	w.appendBlock([]byte{0})
-	w.fences = byteOrder.AppendUint32(w.fences, uint32(len(w.buffer)-start))
+	var flags Flags
+	w.buffer, flags = appendPackedBlock(w.buffer, w.entries)
+	w.appendBlock(nil)
+	w.fences = byteOrder.AppendUint16(appendFixedEntry(w.fences, &w.entries[0]), uint16(len(w.buffer)-start))
+	w.fences = append(w.fences, byte(flags), 0)
+	w.entries = w.entries[:0]
 }
 
 func (w *runWriter) finishPartition() {
@@ -116,7 +99,7 @@ func (w *runWriter) flush() {
 // finish ends the run. segments are those whose entries it holds; the run
 // of a Builder lists none.
 func (w *runWriter) finish(segments []SegmentID) error {
-	if len(w.buffer) > w.blockStart {
+	if len(w.entries) > 0 {
 		w.finishBlock()
 		w.finishPartition()
 	}

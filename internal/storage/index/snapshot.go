@@ -63,20 +63,20 @@ func (s *Snapshot) Release() {
 // GetCoverage returns exactly the ledgers that the searches of s cover.
 func (s *Snapshot) GetCoverage() Coverage { return s.covered }
 
-// isSearchable reports whether the run overlaps a range, and was written under the present rules for prefix.
-func (r *run) isSearchable(prefix uint64, within chain.Range) bool {
-	return r.span.Last >= within.First && within.Last >= r.span.First && (!r.isOutdated() || Key{Prefix: prefix}.HasStableRules())
+// isSearchable reports whether the run overlaps a range, and was written under the present rules for key.
+func (r *run) isSearchable(key Key, within chain.Range) bool {
+	return r.span.Last >= within.First && within.Last >= r.span.First && r.rulesVersion >= key.GetMinRulesVersion()
 }
 
-// selectRuns returns the runs that may have an entry with prefix within a range.
-func (s *Snapshot) selectRuns(prefix uint64, within chain.Range) ([]*run, error) {
+// selectRuns returns the runs that may have an entry with the prefix of key within a range.
+func (s *Snapshot) selectRuns(key Key, within chain.Range) ([]*run, error) {
 	var selected []*run
 	var buffer []byte
 	for _, current := range s.runs {
-		if !current.isSearchable(prefix, within) {
+		if !current.isSearchable(key, within) {
 			continue
 		}
-		isCandidate, err := current.mayContain(&buffer, prefix)
+		isCandidate, err := current.mayContain(&buffer, key.getStored(current.rulesVersion).Prefix)
 		if err != nil {
 			return nil, s.index.handleReadError(current, err)
 		}
@@ -91,54 +91,102 @@ func (s *Snapshot) selectRuns(prefix uint64, within chain.Range) ([]*run, error)
 // entry for key. It reads lazily, and ends after yielding an error. Unrelated
 // values can share a key, so the caller confirms each hit against the ledger.
 func (s *Snapshot) Search(key Key, within chain.Range, order Order) iter.Seq2[chain.Sequence, error] {
+	return s.SearchUnion([]Key{key}, within, order)
+}
+
+// SearchUnion is Search for the ledgers that have an entry for any of keys.
+func (s *Snapshot) SearchUnion(keys []Key, within chain.Range, order Order) iter.Seq2[chain.Sequence, error] {
 	return func(yield func(chain.Sequence, error) bool) {
-		if err := s.search(key, within, order, func(ledger chain.Sequence) bool { return yield(ledger, nil) }); err != nil {
+		search := ledgerSearch{snapshot: s, within: within, order: order}
+		defer search.release()
+		var err error
+		for i := 0; i < len(keys) && err == nil; i++ {
+			err = search.addKey(keys[i])
+		}
+		if err == nil {
+			err = search.visitLedgers(func(ledger chain.Sequence) bool { return yield(ledger, nil) })
+		}
+		if err != nil {
 			yield(0, err)
 		}
 	}
 }
 
-func (s *Snapshot) search(key Key, within chain.Range, order Order, visit func(chain.Sequence) bool) error {
-	runs, err := s.selectRuns(key.Prefix, within)
-	if err != nil {
-		return err
+// ledgerSearch merges the ledgers that several runs have for several keys.
+type ledgerSearch struct {
+	snapshot *Snapshot
+	within   chain.Range
+	order    Order
+	scans    []keyScan
+}
+
+// keyScan reads the entries of one key in one run.
+type keyScan struct {
+	*cursor
+	run   *run
+	end   Entry          // the stored key, and the end of the range in the order of the search
+	flags Flags          // 0 selects every entry
+	head  chain.Sequence // the next ledger, or 0 if there is none
+}
+
+func (l *ledgerSearch) release() {
+	for i := range l.scans {
+		l.scans[i].release()
 	}
-	start, seek, move := Entry{Key: key, Ledger: within.First}, (*cursor).seekAtOrAbove, (*cursor).moveNext
-	if order == Descending {
-		start.Ledger, seek, move = within.Last, (*cursor).seekAtOrBelow, (*cursor).movePrevious
+}
+
+func (l *ledgerSearch) addKey(key Key) error {
+	runs, err := l.snapshot.selectRuns(key, l.within)
+	for i := 0; i < len(runs) && err == nil; i++ {
+		stored := key.getStored(runs[i].rulesVersion)
+		first, last := Entry{Key: stored, Ledger: l.within.First}, Entry{Key: stored, Ledger: l.within.Last}
+		l.scans = append(l.scans, keyScan{cursor: newCursor(runs[i].runReader, false), run: runs[i], end: last})
+		scan := &l.scans[len(l.scans)-1]
+		if runs[i].rulesVersion >= firstPackedVersion {
+			scan.flags = key.getFlags()
+		}
+		if l.order == Ascending {
+			err = l.updateHead(scan, scan.seekAtOrAbove(&first))
+		} else {
+			scan.end = first
+			err = l.updateHead(scan, scan.seekAtOrBelow(&last))
+		}
 	}
-	// heads[i] is the next ledger of runs[i], or 0 when it has no more.
-	cursors, heads := make([]*cursor, len(runs)), make([]chain.Sequence, len(runs))
-	updateHead := func(i int, isValid bool) error {
-		heads[i] = 0
-		if cursors[i].err != nil {
-			return s.index.handleReadError(runs[i], cursors[i].err)
-		}
-		if isValid && cursors[i].getEntry().Key == key && within.Contains(cursors[i].getEntry().Ledger) {
-			heads[i] = cursors[i].getEntry().Ledger
-		}
-		return nil
+	return err
+}
+
+// updateHead follows a move of scan, which returned isValid.
+func (l *ledgerSearch) updateHead(scan *keyScan, isValid bool) error {
+	if isValid && scan.flags != 0 {
+		isValid = scan.skipUnflagged(scan.flags, l.order, &scan.end)
 	}
-	for i, current := range runs {
-		cursors[i] = newCursor(current.runReader, false)
-		defer cursors[i].release()
-		if err := updateHead(i, seek(cursors[i], &start)); err != nil {
-			return err
-		}
+	if scan.head = 0; scan.err != nil {
+		return l.snapshot.index.handleReadError(scan.run, scan.err)
+	}
+	if isValid && scan.getEntry().Key == scan.end.Key && l.within.Contains(scan.getEntry().Ledger) {
+		scan.head = scan.getEntry().Ledger
+	}
+	return nil
+}
+
+func (l *ledgerSearch) visitLedgers(visit func(chain.Sequence) bool) error {
+	move := (*cursor).moveNext
+	if l.order == Descending {
+		move = (*cursor).movePrevious
 	}
 	for {
 		var next chain.Sequence
-		for _, head := range heads {
-			if head != 0 && (next == 0 || (head < next) == (order == Ascending)) {
+		for i := range l.scans {
+			if head := l.scans[i].head; head != 0 && (next == 0 || (head < next) == (l.order == Ascending)) {
 				next = head
 			}
 		}
-		if next == 0 || (s.covered.contains(next) && !visit(next)) {
+		if next == 0 || (l.snapshot.covered.contains(next) && !visit(next)) {
 			return nil
 		}
-		for i, head := range heads {
-			if head == next {
-				if err := updateHead(i, move(cursors[i])); err != nil {
+		for i := range l.scans {
+			if scan := &l.scans[i]; scan.head == next {
+				if err := l.updateHead(scan, move(scan.cursor)); err != nil {
 					return err
 				}
 			}

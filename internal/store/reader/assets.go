@@ -14,6 +14,8 @@ type heldAssetsRequest struct {
 	AsOf   chain.Sequence
 }
 
+func (*heldAssetsRequest) getMinRulesVersion() uint32 { return 2 }
+
 type heldAssetsReply struct{ Assets [][]byte }
 
 var selectHeldAssetsOperation = operation[heldAssetsRequest, heldAssetsReply]{"SelectHeldAssets", execution.selectHeldAssets}

@@ -41,7 +41,7 @@ type findBucketRequest struct {
 	Scope  segmentstore.Scope
 }
 
-func (*findBucketRequest) hasStableRules() bool { return true }
+func (*findBucketRequest) getMinRulesVersion() uint32 { return 1 }
 
 // The reply has Checkpoint 0 if the store has no such bucket.
 var findBucketOperation = operation[findBucketRequest, BucketLocation]{"FindBucket", execution.findBucket}

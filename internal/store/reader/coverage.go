@@ -47,19 +47,30 @@ func (c *storeCoverage) hasUnstitched(sequence chain.Sequence) bool {
 	return c != nil && c[index.PartUnstitched].findRunEnd(sequence) != 0
 }
 
-// stableSearch is implemented by a request whose keys may have index.Key.HasStableRules.
-type stableSearch interface{ hasStableRules() bool }
+// versionedSearch is implemented by a request that runs of older key rules may answer.
+type versionedSearch interface {
+	// getMinRulesVersion returns the highest index.Key.GetMinRulesVersion of its keys.
+	getMinRulesVersion() uint32
+}
 
-func (*findHashRequest) hasStableRules() bool { return true }
+func (r *findHashRequest) getMinRulesVersion() uint32 {
+	return index.NewTransactionKey(r.Hash).GetMinRulesVersion()
+}
 
-func (r *searchRequest) hasStableRules() bool { return r.Key.HasStableRules() }
-
-// selectParts returns the parts that count for a search with request.
-func (c *storeCoverage) selectParts(request any) []*coverage {
-	if search, isKnown := request.(stableSearch); isKnown && search.hasStableRules() {
-		return c[:index.PartUnstitched]
+func (r *searchRequest) getMinRulesVersion() uint32 {
+	version := uint32(1)
+	for _, key := range r.Keys {
+		version = max(version, key.GetMinRulesVersion())
 	}
-	return c[:index.PartOutdated]
+	return version
+}
+
+// countValidParts returns how many of the first parts of a storeCoverage count for a search with request.
+func countValidParts(request any) int {
+	if search, isVersioned := request.(versionedSearch); isVersioned {
+		return index.CountValidParts(search.getMinRulesVersion())
+	}
+	return index.CountValidParts(index.KeyRulesVersion)
 }
 
 // coverage is one part of a storeCoverage. It is immutable.

@@ -213,7 +213,7 @@ func (o operation[Request, Reply]) searchOnce(ctx context.Context, r *Reader, lo
 		if result.err != nil {
 			cause = selectCause(cause, result.err)
 		} else {
-			*required, coverages = merge(result.peer, result.reply), append(coverages, result.coverage.selectParts(request)...)
+			*required, coverages = merge(result.peer, result.reply), append(coverages, result.coverage[:countValidParts(request)]...)
 		}
 		gap = findGap(coverages, *required, local.segmentSize)
 		return gap == 0

@@ -44,6 +44,8 @@ type EntryVersion struct {
 	Key    []byte   // LedgerKey
 	Entry  []byte   // LedgerEntry; nil after a removal or an eviction
 	Ledger chain.Sequence
+	// IsEvicted is set only by ReadMembers, which gives an evicted entry its last value.
+	IsEvicted bool
 }
 
 type readBalancesRequest struct{ Selections []BalanceSelection }

@@ -13,7 +13,7 @@ type newestRequest struct {
 	AsOf    chain.Sequence
 }
 
-func (*newestRequest) hasStableRules() bool { return true }
+func (*newestRequest) getMinRulesVersion() uint32 { return 1 }
 
 type newestReply struct{ Entries []index.Entry }
 
@@ -52,6 +52,8 @@ type holdersRequest struct {
 	AsOf  chain.Sequence
 	Limit int
 }
+
+func (*holdersRequest) getMinRulesVersion() uint32 { return 2 }
 
 type holdersReply struct{ Holders []index.Holder }
 

@@ -22,7 +22,7 @@ func (r *Reader) estimatePeerBytes(request any) int64 {
 	switch request := request.(type) {
 	case *readLedgersRequest:
 		return 2*int64(request.TargetBytes) + r.GetLargestLedgerBytes() // The last ledger may exceed TargetBytes.
-	case *readBalancesRequest, *readExcerptRequest:
+	case *readBalancesRequest, *readEntriesRequest, *readExcerptRequest:
 		return r.GetLargestLedgerBytes()
 	case *readFileRequest:
 		switch category := request.File.Category; {
@@ -46,6 +46,8 @@ func getFirstLedger(request any) chain.Sequence {
 			return request.Selections[0].Ledger
 		}
 	case *readExcerptRequest:
+		return request.Ledger
+	case *readEntriesRequest:
 		return request.Ledger
 	case *readFileRequest:
 		return request.Checkpoint

@@ -129,6 +129,8 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	searchOperation.register(mux, r)
 	searchNewestOperation.register(mux, r)
 	searchHoldersOperation.register(mux, r)
+	searchMembersOperation.register(mux, r)
+	readEntriesOperation.register(mux, r)
 	selectHeldAssetsOperation.register(mux, r)
 	checkSegmentsOperation.register(mux, r)
 	checkDerivedOperation.register(mux, r)

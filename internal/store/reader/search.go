@@ -120,7 +120,7 @@ func (r *Reader) FindTransactionUpTo(ctx context.Context, hash chain.Hash, last 
 }
 
 type searchRequest struct {
-	Key    index.Key
+	Keys   []index.Key
 	Within chain.Range
 	Order  index.Order
 	Limit  int
@@ -132,7 +132,7 @@ var searchOperation = operation[searchRequest, searchReply]{"Search", execution.
 
 func (e execution) searchLedgers(request *searchRequest) (*searchReply, error) {
 	var reply searchReply
-	for sequence, err := range e.snapshot.Search(request.Key, request.Within, request.Order) {
+	for sequence, err := range e.snapshot.SearchUnion(request.Keys, request.Within, request.Order) {
 		if err != nil {
 			return nil, err
 		}
@@ -148,6 +148,12 @@ func (e execution) searchLedgers(request *searchRequest) (*searchReply, error) {
 // never skips a ledger: it yields one only when all before it were searched, and
 // it ends after yielding an error. batchSize is how many the caller expects to need.
 func (r *Reader) SearchLedgers(ctx context.Context, key index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error] {
+	return r.SearchUnion(ctx, []index.Key{key}, within, order, batchSize)
+}
+
+// SearchUnion is SearchLedgers for the ledgers that have an index entry for any of keys. It costs the calls of one search.
+func (r *Reader) SearchUnion(ctx context.Context, keys []index.Key, within chain.Range, order index.Order, batchSize int,
+) iter.Seq2[chain.Sequence, error] {
 	return func(yield func(chain.Sequence, error) bool) {
 		if err := r.CheckSynced(ctx, within.Last); err != nil {
 			yield(0, err)
@@ -155,7 +161,7 @@ func (r *Reader) SearchLedgers(ctx context.Context, key index.Key, within chain.
 		}
 		remaining := chain.Range{First: max(within.First, 1), Last: within.Last}
 		for limit := min(max(batchSize, 1), maxSearchBatchSize); ; limit = min(2*limit, maxSearchBatchSize) {
-			batch, err := r.searchBatch(ctx, &searchRequest{Key: key, Within: remaining, Order: order, Limit: limit})
+			batch, err := r.searchBatch(ctx, &searchRequest{Keys: keys, Within: remaining, Order: order, Limit: limit})
 			if err != nil {
 				yield(0, err)
 				return
