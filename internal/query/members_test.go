@@ -2,6 +2,8 @@ package query_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,7 +13,9 @@ import (
 	"github.com/stellar/go-stellar-sdk/txnbuild"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/query"
+	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
@@ -112,12 +116,51 @@ func TestListsHaveTheLiveEntriesOfGeneratedLedgers(t *testing.T) {
 	}
 }
 
-func TestListsHaveTheLiveEntriesOfRealLedgers(t *testing.T) {
+// createContractBalance turns the first update of a contract's balance in meta into its creation, and returns the entry.
+func createContractBalance(meta *xdr.LedgerCloseMetaV2) *xdr.LedgerEntry {
+	for _, transaction := range meta.TxProcessing {
+		for i, operation := range transaction.TxApplyProcessing.V4.Operations {
+			for j, change := range operation.Changes {
+				if entry := change.Updated; entry != nil && entry.Data.ContractData != nil && listOwningLists(entry.Data) != nil {
+					created := xdr.LedgerEntryChange{Type: xdr.LedgerEntryChangeTypeLedgerEntryCreated, Created: entry}
+					transaction.TxApplyProcessing.V4.Operations[i].Changes = slices.Replace(operation.Changes, j-1, j+1, created)
+					return entry
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func TestContractBalanceStaysInItsListsAfterEviction(t *testing.T) {
 	t.Parallel()
-	linked, last := linkRealLedgers(t)
-	counts := requireMembers(t, startBackend(t, linked, last), linked, last, 200)
-	if kind := fmt.Sprint(index.NewContractBalanceList(chain.Hash{}).Kind); counts[kind] == 0 {
-		t.Errorf("expected balances of contracts, actual counts %v", counts)
+	file := recordingtest.Read(t, "ledger-close-meta/pubnet-protocol-26.xdr.zst")
+	source := &testChain{passphrase: file.Passphrase, Chain: segmenttest.Chain{Engine: engine.NameReplay, NetworkID: file.NetworkID}}
+	var meta xdr.LedgerCloseMeta
+	var entry *xdr.LedgerEntry
+	for i := 0; entry == nil; i++ {
+		meta = xdr.LedgerCloseMeta{}
+		requireNoError(t, meta.UnmarshalBinary(file.Chains[i].Ledgers[0].Meta))
+		entry = createContractBalance(meta.V2)
+	}
+	source.appendLinkedLedger(t, meta.V2)
+	ledgerKey, err := entry.LedgerKey()
+	requireNoError(t, err)
+	meta.V2.TxProcessing, meta.V2.TxSet.V1TxSet.Phases, meta.V2.EvictedKeys = nil, nil, []xdr.LedgerKey{ledgerKey}
+	meta.V2.LedgerHeader.Header.TxSetResultHash = sha256.Sum256(make([]byte, 4))
+	source.appendLinkedLedger(t, meta.V2)
+	source.appendEmptyLedgers(t, meta.V2)
+	backend := startBackend(t, source, 3)
+	if counts := requireMembers(t, backend, source, 1, 200); counts[fmt.Sprint(index.NewContractBalanceList(chain.Hash{}).Kind)] == 0 {
+		t.Fatalf("expected a balance of a contract, actual counts %v", counts)
+	}
+	for _, list := range listOwningLists(entry.Data) {
+		live, _, liveError := backend.ReadMembers(t.Context(), list, 0, 1, 10)
+		evicted, _, evictedError := backend.ReadMembers(t.Context(), list, 0, 3, 10)
+		requireNoError(t, errors.Join(liveError, evictedError))
+		if len(live) != 1 || len(evicted) != 1 || live[0].IsEvicted || !evicted[0].IsEvicted || !bytes.Equal(evicted[0].Entry, live[0].Entry) {
+			t.Errorf("list %v: expected one entry before and after its eviction, actual %v and %v", list, live, evicted)
+		}
 	}
 }
 
