@@ -130,8 +130,6 @@ type Violation struct {
 	Kind    ViolationKind `json:"kind"`
 	Promise int           `json:"promise,omitempty"` // 1 to 5, or 0 if it concerns none in particular
 	Message string        `json:"message"`
-	// ConcernsSource is true for a wrong outcome or a wrong blame that is about a mirror, a lake, a clone source or the network.
-	ConcernsSource bool `json:"concerns_source,omitempty"`
 }
 
 // NewViolation formats a violation.

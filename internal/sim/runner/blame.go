@@ -23,10 +23,8 @@ func (r *run) checkHealthyParties(status *protocol.Status) {
 			continue
 		}
 		r.wronglyBlamed[problem.Party] = true
-		violation := checker.NewViolation(checker.ViolationWrongBlame, "status blames the healthy party %s (source %q) after %.1fs: %s",
+		r.report.addViolation(checker.ViolationWrongBlame, "status blames the healthy party %s (source %q) after %.1fs: %s",
 			problem.Party, problem.Source, time.Since(r.injector.start).Seconds(), problem.Message)
-		violation.ConcernsSource = problem.Party != protocol.PartyLocalDisk && r.Scenario.HasSourceFaults()
-		r.report.Violations = append(r.report.Violations, violation)
 	}
 }
 
@@ -75,12 +73,4 @@ func (r *run) checkOwnSegments() {
 			r.report.addViolation(checker.ViolationWrongBlame, "%s has moved %d of its own files to foreign/", store.Name, len(moved))
 		}
 	}
-}
-
-// isWaitingForSource reports whether status attributes its lack of progress to a mirror, a lake or a clone source.
-func isWaitingForSource(status *protocol.Status) bool {
-	return status != nil &&
-		(status.Halt != nil && status.Halt.File != nil || slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
-			return problem.Party == protocol.PartyMirror || problem.Party == protocol.PartyCloneSource
-		}))
 }

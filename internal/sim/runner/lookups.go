@@ -99,7 +99,7 @@ func (r *run) checkLookups(status *protocol.Status, allCounters []mirrorserver.C
 		if !slices.ContainsFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool {
 			return slices.ContainsFunc(mirror.RejectedFiles, func(file protocol.RejectedFile) bool { return file.Path == path })
 		}) {
-			r.report.addSourceBlame("status does not name %s, which has no good copy", path)
+			r.report.addViolation(checker.ViolationWrongBlame, "status does not name %s, which has no good copy", path)
 		}
 	}
 }

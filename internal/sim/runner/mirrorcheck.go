@@ -63,7 +63,7 @@ func (r *run) checkBlame(status *protocol.Status, allCounters []mirrorserver.Cou
 		url := r.environment.mirrors.urls[index]
 		statusIndex := slices.IndexFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool { return strings.TrimSuffix(mirror.URL, "/") == url })
 		if statusIndex < 0 {
-			r.report.addSourceBlame("status does not list mirror-%d at %s", index, url)
+			r.report.addViolation(checker.ViolationWrongBlame, "status does not list mirror-%d at %s", index, url)
 			continue
 		}
 		faulted, wrongCount := map[string]bool{}, 0
@@ -78,13 +78,14 @@ func (r *run) checkBlame(status *protocol.Status, allCounters []mirrorserver.Cou
 		rejected := append(listLakeRejections(status, url), status.Mirrors[statusIndex].RejectedFiles...)
 		// A failover and a killed worker both lose counters.
 		if wrongCount >= minExpectedFaults && len(r.Scenario.ProcessFaults) == 0 && len(rejected) == 0 {
-			r.report.addSourceBlame("mirror-%d served %d wrong files, but status names none", index, wrongCount)
+			r.report.addViolation(checker.ViolationWrongBlame, "mirror-%d served %d wrong files, but status names none", index, wrongCount)
 		}
 		for _, file := range rejected {
 			parsed, _ := archive.ParsePath(file.Path)
 			isLive := parsed.Checkpoint > r.environment.manifest.Tip // the mirror may have lacked it at the time
 			if !faulted[file.Path] && description.ForkFrom == nil && !isLive {
-				r.report.addSourceBlame("status rejects %s of mirror-%d, which served it correctly: %s", file.Path, index, file.Reason)
+				r.report.addViolation(checker.ViolationWrongBlame, "status rejects %s of mirror-%d, which served it correctly: %s",
+					file.Path, index, file.Reason)
 			}
 		}
 	}
@@ -115,10 +116,11 @@ func (r *run) checkHalt(status *protocol.Status) {
 		expected = 0 // no trusted hash lies below the file
 	}
 	if status.Watermark != expected {
-		r.report.addSourceBlame("watermark of the halt at checkpoint %d: expected %d, actual %d", lowest, expected, status.Watermark)
+		r.report.addViolation(checker.ViolationWrongBlame, "watermark of the halt at checkpoint %d: expected %d, actual %d",
+			lowest, expected, status.Watermark)
 	}
 	if file := status.Halt.File; file == nil || !slices.Contains(paths, file.Path) || len(file.Answers) != len(r.Scenario.Mirrors) {
-		r.report.addSourceBlame("the halt should name one of %v with the reasons of %d mirrors, but names %+v",
+		r.report.addViolation(checker.ViolationWrongBlame, "the halt should name one of %v with the reasons of %d mirrors, but names %+v",
 			paths, len(r.Scenario.Mirrors), file)
 	}
 }

@@ -106,12 +106,6 @@ func (r *Report) addViolation(kind checker.ViolationKind, format string, argumen
 	r.Violations = append(r.Violations, checker.NewViolation(kind, format, arguments...))
 }
 
-// addSourceBlame adds a wrong or missing blame of a source.
-func (r *Report) addSourceBlame(format string, arguments ...any) {
-	r.addViolation(checker.ViolationWrongBlame, format, arguments...)
-	r.Violations[len(r.Violations)-1].ConcernsSource = true
-}
-
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)

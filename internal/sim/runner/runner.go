@@ -290,15 +290,9 @@ func (r *run) judgeOutcome(ctx context.Context, outcome string, status *protocol
 		if r.waitCause != "" {
 			description = "status is withheld: " + r.waitCause + "; " + description
 		}
-		r.addWrongOutcome(status, "outcome: expected %s, actual %s; %s", expected, outcome, description)
+		r.report.addViolation(checker.ViolationWrongOutcome, "outcome: expected %s, actual %s; %s", expected, outcome, description)
 	}
 	return nil
-}
-
-func (r *run) addWrongOutcome(status *protocol.Status, format string, arguments ...any) {
-	violation := checker.NewViolation(checker.ViolationWrongOutcome, format, arguments...)
-	violation.ConcernsSource = r.waitCause == "" && r.Scenario.HasSourceFaults() && isWaitingForSource(status)
-	r.report.Violations = append(r.report.Violations, violation)
 }
 
 func describeStatus(status *protocol.Status) string {
@@ -321,7 +315,8 @@ func (r *run) repairMirror(ctx context.Context, recorder *checker.Recorder) (str
 	}
 	outcome, status, err := r.watchCluster(ctx, recorder)
 	if err == nil && outcome != scenario.OutcomeSynced {
-		r.addWrongOutcome(status, "the sync did not resume after the repair of mirror-%d; %s", index, describeStatus(status))
+		r.report.addViolation(checker.ViolationWrongOutcome, "the sync did not resume after the repair of mirror-%d; %s",
+			index, describeStatus(status))
 	}
 	return outcome, status, err
 }

@@ -32,7 +32,7 @@ var (
 	parallelism    = flag.Int("jobs", runtime.GOMAXPROCS(0), "scenarios that run at once")
 	output         = flag.String("output", "", "new directory for all runs (default: a temporary one, for the failed runs)")
 	replayInterval = flag.Int("replay-every", 5, "replay every Nth run under other conditions, and require the same hash; 0 replays none")
-	isStrict       = flag.Bool("strict", false, "also fail for a fault that did not fire, and for the liveness and blame of sources")
+	isStrict       = flag.Bool("strict", false, "also fail for a fault that did not fire")
 )
 
 // TestCampaign runs each scenario in a child process, so that a panic or a hang fails only that one.
@@ -137,7 +137,7 @@ func collectScenarios(t *testing.T) []*scenario.Scenario {
 }
 
 func isTolerated(violation checker.Violation) bool {
-	return !*isStrict && (violation.ConcernsSource || violation.Kind == checker.ViolationFaultNotFired)
+	return !*isStrict && violation.Kind == checker.ViolationFaultNotFired
 }
 
 // repeatScenarios returns count copies of each scenario, with distinct names. The name determines the order of events.
