@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -44,9 +45,16 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	if err != nil {
 		return err
 	}
-	isCacheable, err := h.checkPendingMerges(ctx, request, file)
+	isCacheable, lacksMerges, err := h.checkPendingMerges(ctx, request, file)
 	if err != nil {
 		return err
+	}
+	if lacksMerges && requestedPath == archive.RootStatePath {
+		return h.serveRootWithoutBuckets(writer, file.Checkpoint)
+	}
+	if lacksMerges {
+		return newArgumentError("the state file of checkpoint %d has pending merges from before protocol 12, which a node synced with "+
+			"--engine none does not have; send the header %s: true to get it without them", file.Checkpoint, archive.AcceptClearedMergesHeader)
 	}
 	if content.UnprovenCause != "" {
 		if isCacheable = false; request.Header.Get(archive.AcceptUnprovenMergesHeader) != "true" {
@@ -143,16 +151,29 @@ func writeFileRange(ctx context.Context, writer *replyWriter, content *reader.Fi
 	return nil
 }
 
-// checkPendingMerges refuses a state file whose pending merges the engine has cleared, unless request accepts that.
-func (h *Handler) checkPendingMerges(ctx context.Context, request *http.Request, file archive.File) (isCacheable bool, _ error) {
+// serveRootWithoutBuckets names the newest checkpoint, which is what archive clients read the root state file for.
+// It omits the bucket list, since one without its pending merges would be false.
+func (h *Handler) serveRootWithoutBuckets(writer *replyWriter, checkpoint chain.Sequence) error {
+	identity, err := h.backend.GetIdentity()
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	return json.NewEncoder(writer).Encode(map[string]any{"version": 1, "currentLedger": checkpoint, "networkPassphrase": identity.Passphrase})
+}
+
+// checkPendingMerges reports with lacksMerges a state file whose pending merges the engine has cleared, unless request accepts that.
+func (h *Handler) checkPendingMerges(
+	ctx context.Context, request *http.Request, file archive.File,
+) (isCacheable, lacksMerges bool, _ error) {
 	if file.Category != archive.CategoryHistory {
-		return true, nil
+		return true, false, nil
 	}
 	if identity, err := h.backend.GetIdentity(); err != nil || engine.ComputesState(identity.Engine) {
-		return true, err
+		return true, false, err
 	}
 	if request.Header.Get(archive.AcceptClearedMergesHeader) == "true" {
-		return false, nil
+		return false, false, nil
 	}
 	oldestInput := bucketlist.GetOldestPendingInputLedger(file.Checkpoint) // An archive names only the merges with shadows.
 	hasShadows, err := h.shadows.HasShadows(oldestInput, func(chain.Sequence) ([]chain.Ledger, error) {
@@ -162,11 +183,7 @@ func (h *Handler) checkPendingMerges(ctx context.Context, request *http.Request,
 		}
 		return []chain.Ledger{ledger.Ledger}, nil
 	})
-	if err == nil && hasShadows {
-		err = newArgumentError("the state file of checkpoint %d has pending merges from before protocol 12, which a node synced with --engine none does not have; "+
-			"send the header %s: true to get it without them", file.Checkpoint, archive.AcceptClearedMergesHeader)
-	}
-	return true, err
+	return true, hasShadows, err
 }
 
 // selectAccess returns how request reads its file. Only a reply with the file's size can have a range or an ETag.

@@ -35,7 +35,11 @@ func TestStateFileIsExactOrRefusedWithoutAnEngine(t *testing.T) {
 	if refusedCount == 0 {
 		t.Fatal("the chain has no pending merge")
 	}
-	node.requireError("/archive/"+archive.RootStatePath, http.StatusBadRequest, "pending merges")
+	var fields map[string]any
+	node.getJSON("/archive/"+archive.RootStatePath, &fields)
+	if fields["currentLedger"] != float64(chain.Sequence(publicWatermark).LastCheckpoint()) || fields["currentBuckets"] != nil {
+		t.Errorf("expected a root state file with the last checkpoint and no buckets, actual %v", fields)
+	}
 	expectedRoot := source.Snapshots[chain.Sequence(publicWatermark).LastCheckpoint()].State
 	if actual := node.sendRequest(http.MethodGet, "/archive/"+archive.RootStatePath, "", archive.AcceptClearedMergesHeader, "true").body; !bytes.Equal(actual, expectedRoot) {
 		t.Errorf("expected the root state file of the last checkpoint, actual %s", actual)

@@ -1,4 +1,4 @@
-"""With --engine none, the root state file is 400, so a standard archive client cannot find the newest ledger (M7, Q10).
+"""With --engine none, the root state file must not be 400, or a standard archive client cannot find the newest ledger.
 
 The chain is of protocol 11. With --no-trigger, it is of protocol 19.
 """
