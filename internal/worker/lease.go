@@ -110,7 +110,7 @@ func (l *lease) run() (result protocol.LeaseResult, reusable *replayer, err erro
 	case l.Kind == protocol.LeaseWalk:
 		result.Walk, err = l.walkRange()
 	case l.Kind == protocol.LeaseProbe && l.Probe != nil:
-		err = l.probePart(l.ctx, *l.Probe)
+		result.IsIntermittent, err = l.runProbe()
 	default:
 		err = fmt.Errorf("unknown lease kind %q", l.Kind)
 	}

@@ -49,7 +49,18 @@ func findFailedPart(err error) *protocol.Part {
 	return &failure.part
 }
 
-// probePart runs a LeaseProbe. It reads the part as the other leases do, and so from the same sources.
+// runProbe runs a LeaseProbe. It fails only if every read does.
+func (l *lease) runProbe() (isIntermittent bool, _ error) {
+	err := l.probePart(l.ctx, *l.Probe)
+	for range l.ProbeRepeats {
+		if hasFailed := l.probePart(l.ctx, *l.Probe) != nil; hasFailed != (err != nil) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// probePart reads the part as the other leases do, and so from the same sources.
 func (l *lease) probePart(ctx context.Context, part protocol.Part) (err error) {
 	ctx = mirror.WithProbe(ctx)
 	l.node.oldestNetworkLedger.Store(0) // The URL may lead to a server with a longer window by now.

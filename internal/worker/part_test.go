@@ -71,3 +71,25 @@ func TestBucketWithAnotherHashIsNotProbed(t *testing.T) {
 	f.startWorker()
 	requireEqual(t, "part", nil, f.waitForResult(f.assignReplay(128, 255), protocol.OutcomeBadSnapshot).Part)
 }
+
+func TestRepeatedProbeReportsAnIntermittentSource(t *testing.T) {
+	f := newFixture(t, 255)
+	var requestCount, passingCount atomic.Int32
+	f.replaceFile = func(writer http.ResponseWriter, _ string) bool {
+		isReplaced := requestCount.Add(1) > passingCount.Load()
+		if isReplaced {
+			writer.WriteHeader(http.StatusNotFound)
+		}
+		return isReplaced
+	}
+	f.startWorker()
+	probe := protocol.Lease{Kind: protocol.LeaseProbe, Range: chain.Range{First: 1, Last: 63}, ProbeRepeats: 3}
+	probe.Probe = &protocol.Part{Kind: protocol.PartHeaders, Anchor: f.anchors[0]}
+	for count, expected := range map[int32]bool{1: true, 3: true, 1000: false} {
+		requestCount.Store(0)
+		passingCount.Store(count)
+		requireEqual(t, "IsIntermittent", expected, f.waitForResult(f.assignLease(probe), protocol.OutcomeDone).IsIntermittent)
+	}
+	passingCount.Store(0)
+	f.waitForResult(f.assignLease(probe), protocol.OutcomeNoGoodCopy)
+}

@@ -31,6 +31,7 @@ type fakeLease struct {
 	retryCheckpoint chain.Sequence
 	mayBeShallow    bool
 	probe           *protocol.Part
+	probeRepeats    int
 	anchors         []chain.Anchor
 	readyTime       time.Time
 	failureTime     time.Time // when its wait for harness.transientFile ends
@@ -79,6 +80,8 @@ type harness struct {
 	losesUploads     bool // the stores acknowledge uploads and never report them
 	// rejectsContent makes each failure one that only a replay shows.
 	rejectsContent bool
+	// failsAtRandom, if not nil, is drawn for each read of a probe that would fail. The read passes unless it returns true.
+	failsAtRandom func() bool
 	// passesProbes makes probes succeed at files at which other leases fail.
 	passesProbes bool
 	// transientFile makes each lease that needs it wait for testTransientTimeout, and then fail.
@@ -192,7 +195,8 @@ func (h *harness) step() {
 		default:
 			before := message.Range.First - 1
 			l := &fakeLease{
-				probe: message.Probe, retryCheckpoint: message.RetryCheckpoint, mayBeShallow: message.MayBeShallow,
+				probe: message.Probe, probeRepeats: message.ProbeRepeats,
+				retryCheckpoint: message.RetryCheckpoint, mayBeShallow: message.MayBeShallow,
 				anchors: message.Anchors, readyTime: h.now.Add(h.loadTime),
 			}
 			l.LeaseProgress = protocol.LeaseProgress{ID: message.ID, Kind: message.Kind, Range: message.Range, Replayed: before, Uploaded: before}
@@ -225,6 +229,24 @@ func newFileFailure(checkpoint chain.Sequence) *protocol.LeaseResult {
 	return newFailure(archive.CategoryTransactions, checkpoint, protocol.AnswerMissing)
 }
 
+// repeatProbe applies h.failsAtRandom to the reads of l.
+func (h *harness) repeatProbe(w *fakeWorker, l *fakeLease) *protocol.LeaseResult {
+	result := h.runProbe(w, l)
+	if h.failsAtRandom == nil || result == nil || result.File == nil {
+		return result
+	}
+	failureCount := 0
+	for range 1 + l.probeRepeats {
+		if h.failsAtRandom() {
+			failureCount++
+		}
+	}
+	if failureCount > l.probeRepeats {
+		return result
+	}
+	return &protocol.LeaseResult{Outcome: protocol.OutcomeDone, IsIntermittent: failureCount > 0}
+}
+
 // runProbe reads the headers of the probed part, and then the part itself.
 func (h *harness) runProbe(w *fakeWorker, l *fakeLease) *protocol.LeaseResult {
 	if w.isHung || h.now.Before(l.readyTime.Add(w.probeDelay-h.loadTime)) {
@@ -254,7 +276,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		return nil
 	}
 	if l.Kind == protocol.LeaseProbe {
-		return h.runProbe(w, l)
+		return h.repeatProbe(w, l)
 	}
 	if w.hasOutage {
 		return waitForFirstHeaderFile(h.now, l)

@@ -20,6 +20,9 @@ const (
 	probeTimeout = 2 * stallTimeout
 	// faultyRoundCount is the number of consecutive rounds in which a worker must fail beside a success before it is named.
 	faultyRoundCount = 3
+	// testReadCount is the number of reads of each probe in the rounds after the first of those. Sources that fail
+	// at random, at any rate, fail them all for one worker and none for another in at most one round of 4^testReadCount.
+	testReadCount = 6
 	// maxFaultBackoff bounds the time between those rounds, during which the worker gets no lease.
 	maxFaultBackoff = 5 * stallTimeout
 )
@@ -31,8 +34,9 @@ type round struct {
 	probes []*probe
 	// size is the number of probes that it should have. startedCount includes those that were lost with their session.
 	size, startedCount int
-	startTime          time.Time
-	// At most one of block and snapshot is set. Without either, the round only tests a worker. Both are cleared once a probe has passed.
+	// isTest is true if the round only tests its suspect.
+	isTest bool
+	// Otherwise one of block and snapshot is set. Both are cleared once a probe has passed.
 	block    *Block
 	snapshot *failure
 	// verifiedCheckpoint and cloneInput are the Scheduler's at the start.
@@ -64,6 +68,8 @@ func (p *probe) hasPassed() bool {
 	return p.result != nil && p.result.File == nil && p.result.Outcome != protocol.OutcomeLocalError
 }
 
+func (p *probe) hasAlwaysPassed() bool { return p.hasPassed() && !p.result.IsIntermittent }
+
 func (p *probe) hasAnswers() bool { return p.result != nil && p.result.File != nil }
 
 // selectFailure returns the result that names the obstacle, with definite answers if one has those, or nil if no probe has answers.
@@ -92,7 +98,7 @@ func (r *round) selectFailure() (selected *protocol.LeaseResult, isDefinite bool
 
 // startRound probes r.part on suspect, if that is not nil, and on other workers.
 func (s *Scheduler) startRound(now time.Time, r *round, suspect *worker) {
-	r.verifiedCheckpoint, r.cloneInput, r.startTime = s.verifiedCheckpoint, s.cloneInput, now
+	r.verifiedCheckpoint, r.cloneInput = s.verifiedCheckpoint, s.cloneInput
 	s.addProbes(now, r, suspect)
 	s.rounds = append(s.rounds, r)
 }
@@ -123,6 +129,9 @@ func (s *Scheduler) addProbes(now time.Time, r *round, suspect *worker) {
 	ledgers := chain.Range{First: last.CheckpointRange().First, Last: last}
 	for _, w := range workers[:min(len(workers), count)] {
 		message := protocol.Lease{ID: s.newLeaseID(), Kind: protocol.LeaseProbe, Range: ledgers, Probe: &r.part}
+		if r.isTest {
+			message.ProbeRepeats = testReadCount - 1
+		}
 		w.isSuspected = w.isSuspected || w == suspect
 		r.probes = append(r.probes, &probe{id: message.ID, worker: w, isSuspect: w == suspect, activityTime: now})
 		r.startedCount++
@@ -159,7 +168,7 @@ func (s *Scheduler) probeBlock(now time.Time, block *Block, size int) {
 func (s *Scheduler) probeFaultyWorkers(now time.Time) {
 	for _, w := range s.workers {
 		if w.fault.roundCount > 0 && w.isAvailable(now) {
-			s.startRound(now, &round{part: w.fault.part, size: probeCount}, w)
+			s.startRound(now, &round{part: w.fault.part, size: probeCount, isTest: true}, w)
 		}
 	}
 }
@@ -201,7 +210,7 @@ func (s *Scheduler) endRounds(now time.Time) {
 		}
 		s.rounds = slices.DeleteFunc(s.rounds, func(other *round) bool { return other == r })
 		for _, p := range r.probes {
-			s.endProbe(now, r, p, index >= 0)
+			s.endProbe(now, r, p, slices.ContainsFunc(r.probes, (*probe).hasAlwaysPassed))
 		}
 		if r.block != nil {
 			r.block.isProbed = false
@@ -216,7 +225,7 @@ func (s *Scheduler) endRounds(now time.Time) {
 	}
 }
 
-// endProbe updates the fault of the worker of p. hasGoodCopy is true if some probe of r has passed.
+// endProbe updates the fault of the worker of p. hasGoodCopy is true if some probe of r has passed each of its reads.
 func (s *Scheduler) endProbe(now time.Time, r *round, p *probe, hasGoodCopy bool) {
 	w, message := p.worker, fmt.Sprintf("it has received nothing for %v", probeTimeout)
 	if p.result == nil {
@@ -228,8 +237,8 @@ func (s *Scheduler) endProbe(now time.Time, r *round, p *probe, hasGoodCopy bool
 	switch {
 	case p.hasPassed():
 		w.fault, w.passedParts[r.part] = fault{}, true
-	case hasGoodCopy && w.fault.roundCount > 0 && r.startTime.Before(w.retryTime):
-		// Rounds that overlap, or follow without the backoff, may all have met one short outage.
+	case hasGoodCopy && w.fault.roundCount > 0 && !(r.isTest && p.isSuspect):
+		// Only the worker's own tests count again. They follow its backoff, so one short outage cannot fail several.
 	case hasGoodCopy:
 		w.fault = fault{roundCount: w.fault.roundCount + 1, since: cmp.Or(w.fault.since, now), part: r.part, message: message}
 		w.retryTime = now.Add(wait.ComputeBackoff(time.Second, maxFaultBackoff, w.fault.roundCount))

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -216,4 +217,20 @@ func TestHaltAndBlameAreTrueUnderRandomFaults(t *testing.T) {
 			t.Fatalf("expected a sync after the repair, actual watermark %d and %+v", h.getWatermark(), h.ListWorkers())
 		}
 	})
+}
+
+func TestMirrorThatFailsAtRandomGetsNoWorkerNamed(t *testing.T) {
+	for _, failureRate := range []float64{0.3, 0.5, 0.8} {
+		for _, workerCount := range []int{2, 5} {
+			h, random := newHarness(1023, workerCount), rand.New(rand.NewPCG(1, 2))
+			h.badInput[575] = true
+			h.failsAtRandom = func() bool { return random.Float64() < failureRate }
+			for range 30 { // A worker whose probe has passed fails at its lease, after which only a new leader probes again.
+				if h.runUntil(20*time.Second, h.hasProblem) >= 0 {
+					t.Fatalf("failure rate %g, %d workers: expected no problem, actual %+v", failureRate, workerCount, h.ListProblems())
+				}
+				h.failOver()
+			}
+		}
+	}
 }

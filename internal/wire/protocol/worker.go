@@ -93,6 +93,8 @@ type Lease struct {
 	RetryCheckpoint chain.Sequence
 	// Probe is set for LeaseProbe.
 	Probe *Part `json:",omitempty"`
+	// ProbeRepeats is how many more times Probe is read, unless a read ends otherwise than the first.
+	ProbeRepeats int `json:",omitempty"`
 }
 
 // WorkerCommand is a message from the coordinator to a worker.
@@ -200,7 +202,9 @@ type LeaseResult struct {
 	// Part is what File belongs to. It is nil if a probe cannot repeat the failure: the engine
 	// has rejected the content, or a bucket has the wrong hash, which only its last byte shows.
 	Part *Part
-	Walk *WalkResult // for LeaseWalk, also after a failure
+	// IsIntermittent is true for a LeaseProbe of which one read has passed and another has failed. Its Outcome is OutcomeDone.
+	IsIntermittent bool        `json:",omitempty"`
+	Walk           *WalkResult // for LeaseWalk, also after a failure
 }
 
 // WalkResult is a chain of headers, linked from Range.Last of the lease down to
