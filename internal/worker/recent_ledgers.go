@@ -82,7 +82,7 @@ func (n *node) readNetworkLedgers(ctx context.Context, ledgers chain.Range) ([]c
 	if network == nil || uint32(ledgers.First) < n.oldestNetworkLedger.Load() {
 		return nil, fmt.Errorf("no network retains ledger %d", ledgers.First)
 	}
-	page, err := network.GetLedgers(ctx, ledgers.First, min(ledgers.Count(), initialPageLedgers))
+	page, err := network.GetHistoricalLedgers(ctx, ledgers.First, min(ledgers.Count(), initialPageLedgers))
 	outside, isOutside := errors.AsType[*tip.OutOfWindowError](err)
 	if isOutside && outside.Cause == nil && ledgers.First < outside.Window.First {
 		n.oldestNetworkLedger.Store(uint32(outside.Window.First))

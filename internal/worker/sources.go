@@ -19,7 +19,7 @@ const (
 	maxSourceBackoff = 2 * hedgeInterval
 	// hedgeInterval is how long a lease may make no progress before the next source is asked too.
 	hedgeInterval = protocol.LeaseStallTimeout / maxSilentIntervals
-	// maxSilentIntervals is the number of those after which an optional source is no longer awaited.
+	// maxSilentIntervals is the number of those after which a probe no longer awaits an optional source.
 	maxSilentIntervals = 3
 	// outrunDuration is how long the next source is asked beside the mirrors at once, after it has answered while they were silent.
 	outrunDuration = 10 * hedgeInterval
@@ -36,7 +36,7 @@ const (
 	roleMirrors sourceRole = iota
 	// roleRequired should have the part. Its answer is reported, and a transient one is retried until the transient timeout.
 	roleRequired
-	// roleOptional may have the part. Its failure is neither reported nor waited out.
+	// roleOptional may have the part. Its first answer is awaited until the transient timeout, and a failure is not reported.
 	roleOptional
 )
 
@@ -166,7 +166,7 @@ func combineFailures[T any](sources []partSource[T], failures []error, awaitsTra
 	}
 	for index, source := range sources {
 		switch err := failures[index]; {
-		case source.role == roleOptional && err == nil && awaitsOptional:
+		case source.role == roleOptional && err == nil && (awaitsTransient || awaitsOptional):
 			return nil
 		case source.role != roleRequired, archive.FindUnreadableLedger(err) != nil:
 		case err == nil, awaitsTransient && clonesource.ClassifyAnswer(err) == protocol.AnswerTransient:

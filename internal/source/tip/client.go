@@ -175,6 +175,13 @@ func (c *Client) GetLedgers(ctx context.Context, first chain.Sequence, limit int
 	return callPreferred(ctx, c, func(ctx context.Context, e *endpoint) ([]chain.Ledger, error) { return e.getLedgers(ctx, first, limit) })
 }
 
+type historyKey struct{}
+
+// GetHistoricalLedgers is GetLedgers with httpclient.LongStallTimeout. An endpoint may first have to fetch old ledgers itself.
+func (c *Client) GetHistoricalLedgers(ctx context.Context, first chain.Sequence, limit int) ([]chain.Ledger, error) {
+	return c.GetLedgers(context.WithValue(ctx, historyKey{}, true), first, limit)
+}
+
 // selectEndpoint returns the index of the endpoint to call first.
 func (c *Client) selectEndpoint() int {
 	c.mutex.Lock()

@@ -199,7 +199,7 @@ func (c *endpoint) exchangeMessages(ctx context.Context, method string, paramete
 		return c.redactError(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
-	client := &httpclient.Client{Sender: c.httpClient, Address: c.address, StallTimeout: c.getStallTimeout(method)}
+	client := &httpclient.Client{Sender: c.httpClient, Address: c.address, StallTimeout: c.getStallTimeout(ctx, method)}
 	response, err := client.Do(request)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
@@ -59,10 +60,13 @@ func readReply(ctx context.Context, body io.Reader, slot *archive.LargeInputSlot
 
 // getStallTimeout doubles the timeout of getLedgers with each timeout of a single ledger.
 // An endpoint encodes its whole reply before the first byte, which takes long for a large ledger.
-func (c *endpoint) getStallTimeout(method string) time.Duration {
+func (c *endpoint) getStallTimeout(ctx context.Context, method string) time.Duration {
 	const maxDoublingCount = 3
 	if method != rpc.GetLedgersMethodName {
 		return c.stallTimeout
+	}
+	if ctx.Value(historyKey{}) != nil {
+		return httpclient.LongStallTimeout
 	}
 	return c.stallTimeout << min(c.ledgerStallCount.Load(), maxDoublingCount)
 }

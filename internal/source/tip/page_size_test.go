@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
@@ -100,5 +101,18 @@ func TestFailureBelowTheStatedWindowIsNotDefinite(t *testing.T) {
 				t.Errorf("code %d: expected an OutOfWindowError with isDefinite=%v, actual %v", code, isDefinite, err)
 			}
 		}
+	})
+}
+
+func TestHistoryIsReadFromAnEndpointWithALateFirstByte(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		delayPage := func(http.ResponseWriter, *http.Request, rpc.GetLedgersRequest) bool {
+			time.Sleep(30 * time.Second)
+			return false
+		}
+		client, _ := newTestClient(t, interceptPages(openNetwork(t, 200, 200), delayPage))
+		ledgers, err := client.GetHistoricalLedgers(t.Context(), 10, 8)
+		requireNoError(t, err)
+		requireEqual(t, "ledger count", 8, len(ledgers))
 	})
 }
