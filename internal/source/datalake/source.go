@@ -296,19 +296,17 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		}
 		s.reject(&r, cached.origin, contentErr)
 	}
-	var unreadable unreadableCopies
 	object := mirror.ObjectRequest{
 		Name: fmt.Sprintf("the meta of ledger %d", needed.First), Checkpoint: needed.First.Checkpoint(), Includes: includes, IsUnproven: r.isUnproven,
-		IsDue: func(name string) bool { return members[name].isDue(needed.First) && !unreadable.contains(name) },
+		IsDue: func(name string) bool { return members[name].isDue(needed.First) },
 		Locate: func(ctx context.Context, endpoint mirror.Endpoint) (string, []byte, error) {
-			path, content, err := members[endpoint.URL].locate(ctx, endpoint, s.passphrase, needed)
-			return path, content, unreadable.excuseError(endpoint.URL, err)
+			return members[endpoint.URL].locate(ctx, endpoint, s.passphrase, needed)
 		},
 		Verify: func(name, path string, content io.Reader) error {
 			served = members[name]
 			decoded, err := readBatch(ctx, content, served.getBatchSize(), r.ledgers)
 			if err != nil {
-				return unreadable.excuseError(name, err)
+				return err
 			}
 			if last := decoded.Ledgers.Last; last < needed.First && sep54.AlignRange(needed.First, served.getBatchSize()).Contains(last) {
 				return mirror.NewMissingError(fmt.Sprintf("missing (the batch ends at ledger %d)", last)) // as the last one of a lake may
@@ -335,7 +333,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		}
 		defer s.fetches.Release(1)
 	}
-	err = unreadable.explainFailure(s.pool.FetchObject(ctx, object))
+	err = s.pool.FetchObject(ctx, object)
 	// The cause of ctx may be the failure of a parallel fetch, which has named its members already.
 	if failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure && !errors.Is(context.Cause(ctx), failure) {
 		for index := range failure.Failure.Answers {

@@ -197,6 +197,18 @@ func TestMetaOfANewerProtocolAsksForAnUpgradeWithoutBlame(t *testing.T) {
 	}
 }
 
+func TestNewerMetaVersionAtAKnownProtocolAsksForAnUpgradeWithoutBlame(t *testing.T) {
+	t.Parallel()
+	for version, isPlausible := range map[byte]bool{3: true, 200: false} {
+		source := openSource(t, nil, writeLake(t, 1, func(records [][]byte) { records[9] = append([]byte{0, 0, 0, version}, records[9][4:]...) }))
+		err := source.GetMeta(t.Context(), []chain.Ledger{getLedgers()[8]})
+		_, isUnknown := errors.AsType[*archive.UnknownProtocolError](err)
+		if isBlamed := source.GetStats()[0].RejectedCount > 0; isUnknown != isPlausible || isBlamed == isPlausible {
+			t.Errorf("version %d: expected an upgrade without blame=%t, actual %v and %+v", version, isPlausible, err, source.GetStats())
+		}
+	}
+}
+
 func TestSourceOfAnotherKindOrNetworkNamesTheCause(t *testing.T) {
 	t.Parallel()
 	for expected, directory := range map[string]string{

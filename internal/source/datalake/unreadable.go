@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
@@ -39,43 +38,4 @@ func readBatch(ctx context.Context, content io.Reader, batchSize uint32, ledgers
 		return decoded, nil
 	}
 	return decoded, unreadable
-}
-
-// unreadableCopies holds the members of one fetch whose copy this build cannot read. Another may have a smaller or older one.
-type unreadableCopies struct {
-	mutex  sync.Mutex
-	names  map[string]bool
-	latest *archive.UnreadableLedgerError
-}
-
-// excuseError returns err, unless that reports an unreadable ledger, which counts as an absent one.
-func (u *unreadableCopies) excuseError(name string, err error) error {
-	unreadable := archive.FindUnreadableLedger(err)
-	if unreadable == nil {
-		return err
-	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.names == nil {
-		u.names = map[string]bool{}
-	}
-	u.names[name] = true
-	u.latest = unreadable
-	return mirror.NewMissingError(unreadable.Error())
-}
-
-func (u *unreadableCopies) contains(name string) bool {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return u.names[name]
-}
-
-// explainFailure returns err, the result of the fetch, unless every member has answered and one has an unreadable copy.
-func (u *unreadableCopies) explainFailure(err error) error {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if _, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure && u.latest != nil && !mirror.IsTransientFailure(err) {
-		return u.latest
-	}
-	return err
 }

@@ -44,7 +44,14 @@ func (f *fetch) getTransientTimeout() time.Duration {
 		return 0
 	}
 	if f.piece != nil {
-		return min(f.pool.transientTimeout, stallTimeout)
+		// The failure of a piece restarts its file, so the time for which its mirrors have asked to wait does not count.
+		var pause time.Duration
+		for _, m := range f.pool.mirrors {
+			if f.includesMirror(m) {
+				pause = max(pause, m.breaker.GetRetryAfterTime().Sub(f.start))
+			}
+		}
+		return min(f.pool.transientTimeout, pause+stallTimeout)
 	}
 	return f.pool.transientTimeout
 }
@@ -88,7 +95,7 @@ func (f *fetch) waitsFor(m *mirror, now time.Time) bool {
 	return now.Sub(f.start) < timeout || m.breaker.GetOutageDuration() < timeout
 }
 
-// checkExhausted returns a *NoGoodCopyError if no mirror remains to be asked. It requires Pool.mutex.
+// checkExhausted returns the error of f if no mirror remains to be asked. It requires Pool.mutex.
 func (f *fetch) checkExhausted(now time.Time) error {
 	failure := protocol.FileFailure{Path: f.path}
 	for _, m := range f.pool.mirrors {
@@ -108,6 +115,9 @@ func (f *fetch) checkExhausted(now time.Time) error {
 	}
 	if f.File.Checkpoint != 0 {
 		failure.Range = f.File.Checkpoint.CheckpointRange()
+	}
+	if f.unreadable != nil && !failure.HasAnswer(protocol.AnswerTransient) {
+		return f.unreadable
 	}
 	return &NoGoodCopyError{Failure: failure}
 }
@@ -145,7 +155,12 @@ func (f *fetch) recordOutcome(t *transfer, err error) {
 	switch kind {
 	case protocol.AnswerMissing:
 		m.breaker.RecordAnswer()
-		f.blameMissingFile(t, reason)
+		if unreadable := archive.FindUnreadableLedger(err); unreadable != nil {
+			f.unreadable = unreadable
+			answer = answerState{kind: kind, reason: reason} // No cache has caused it.
+		} else {
+			f.blameMissingFile(t, reason)
+		}
 	case protocol.AnswerInvalid:
 		m.breaker.RecordAnswer()
 		if isBlamed && f.path != archive.RootStatePath {
@@ -206,10 +221,9 @@ func (f *fetch) blameMissingFile(t *transfer, reason string) {
 }
 
 func classifyFailure(t *transfer, err error, previous answerState) protocol.AnswerKind {
-	if _, ok := errors.AsType[*missingError](err); ok {
-		return protocol.AnswerMissing
-	}
 	switch {
+	case IsMissingError(err), archive.FindUnreadableLedger(err) != nil:
+		return protocol.AnswerMissing
 	case errors.Is(err, archive.ErrLimitExceeded), errors.Is(err, errOtherCopy):
 		return protocol.AnswerInvalid
 	case t.hasFailed():

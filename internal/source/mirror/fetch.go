@@ -61,6 +61,8 @@ type fetch struct {
 	needsWholeFile bool    // an attempt in pieces has failed
 	granted        *mirror // reserved for f while it was queued
 	preferred      *mirror // whose copy is proven, until it is asked
+	// unreadable is for a copy that is too large or too new for this build. It counts as absent, since another may not be.
+	unreadable *archive.UnreadableLedgerError
 }
 
 // Fetch calls verify with the uncompressed content of the file from one mirror
@@ -68,7 +70,7 @@ type fetch struct {
 // runs on the calling goroutine and must read to io.EOF before it accepts.
 //
 // Arriving bytes are progress of ctx, except in a request that is repeated after a definite answer.
-// The error is a [*NoGoodCopyError], or the cause of ctx.
+// The error is a [*NoGoodCopyError], an [*archive.UnreadableLedgerError] of verify if no mirror has a readable copy, or the cause of ctx.
 func (p *Pool) Fetch(ctx context.Context, request Request, verify func(content io.Reader) error) (string, error) {
 	return (&fetch{Request: request, pool: p, path: request.File.Path(), verify: verify}).run(ctx)
 }
@@ -154,7 +156,7 @@ func (f *fetch) addTransfer(ctx context.Context, m *mirror, now time.Time) *tran
 	t := &transfer{
 		pool: f.pool, mirror: m, location: m.location, start: now, holdsSlot: true, noteProgress: activity.GetObserver(ctx),
 		request:  fileRequest{path: f.path, bypassCache: f.answers[m].kind == protocol.AnswerMissing},
-		maxBytes: archive.GetMaxFileBytes(f.File.Category), isRecheck: f.isSettled(f.answers[m], now),
+		maxBytes: archive.GetMaxFileBytes(f.File.Category), isRecheck: f.isSettled(f.answers[m], now), maxPause: f.getTransientTimeout(),
 	}
 	if f.object != nil {
 		t.object, t.maxBytes = f.object, archive.MaxCheckpointFileBytes

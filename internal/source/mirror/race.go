@@ -276,7 +276,8 @@ func (r *race) isUnused(m *mirror) bool {
 	}
 	if s := r.primary.stripe; s != nil && m.servesPieces() && s.excluded[m] != protocol.AnswerInvalid {
 		// One that takes part competes for each piece, but it may be seconds until a slow mirror ends its present one.
-		return s.excluded[m] == "" && (!s.hasSupplied[m] || m.isDemoted(r.fetch.File.Category))
+		// The only supplier would race itself.
+		return s.excluded[m] == "" && (!s.hasSupplied[m] || m.isDemoted(r.fetch.File.Category) && len(s.hasSupplied) > 1)
 	}
 	return m != r.primary.mirror
 }

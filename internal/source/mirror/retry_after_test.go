@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"sync"
@@ -57,4 +58,71 @@ func TestResumptionAndOtherRequestsShareRetryAfter(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The mirror that has the bucket breaks off at its middle, and asks for a pause twice. A second one, without the file, makes it send pieces.
+func TestLongRetryAfterDoesNotRestartABucket(t *testing.T) {
+	const pause = time.Minute
+	bucket := newTestBucket(t, 8<<20)
+	for name, hasSecondMirror := range map[string]bool{"whole": false, "pieces": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Run(t, func(t *bubble.T) {
+				var pauseEnd atomic.Pointer[time.Time]
+				urls := []string{startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+					var offset int
+					_, _ = fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-", &offset)
+					if request.Header.Get("Range") == "" && pauseEnd.Load() == nil {
+						writer.Header().Set("Content-Length", strconv.Itoa(len(bucket.file)))
+						_, _ = writer.Write(bucket.file[:4<<20])
+						return
+					}
+					if offset >= 4<<20 {
+						pauseEnd.CompareAndSwap(nil, new(time.Now().Add(2*pause)))
+					}
+					if end := pauseEnd.Load(); end != nil && time.Now().Before(*end) {
+						writer.Header().Set("Retry-After", strconv.Itoa(int(pause.Seconds())))
+						writer.WriteHeader(http.StatusTooManyRequests)
+						return
+					}
+					bucket.serve(writer, request)
+				})}
+				if hasSecondMirror {
+					urls = append(urls, startServer(t, http.NotFound))
+				}
+				pool := newPool(t, newConfig(urls...))
+				requireNoError(t, bucket.fetch(t, pool))
+				if expected, actual := uint64(len(bucket.file)), pool.GetStats()[0].BytesFetched; actual != expected || pauseEnd.Load() == nil {
+					t.Errorf("fetched bytes: expected %d and a pause, actual %d", expected, actual)
+				}
+			})
+		})
+	}
+}
+
+func TestAnotherMirrorRelievesOneThatAsksForAPause(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		bucket, startTime := newTestBucket(t, 8<<20), time.Now()
+		recompressed := append(compressBytes(t, bucket.content[:100]), compressBytes(t, bucket.content[100:])...)
+		var hasPaused atomic.Bool
+		pausing := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			if hasPaused.Swap(true) {
+				writer.Header().Set("Retry-After", "240")
+				writer.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			writer.Header().Set("Content-Length", strconv.Itoa(len(bucket.file)))
+			_, _ = writer.Write(bucket.file[:4<<20])
+		})
+		late := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+			if time.Since(startTime) < time.Second {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			_, _ = writer.Write(recompressed)
+		})
+		requireNoError(t, bucket.fetch(t, newPool(t, newConfig(pausing, late))))
+		if elapsed := time.Since(startTime); elapsed > 15*time.Second {
+			t.Errorf("expected the other mirror's copy within 15s, actual %v", elapsed)
+		}
+	})
 }

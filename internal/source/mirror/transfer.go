@@ -39,8 +39,9 @@ type transfer struct {
 	object       *ObjectRequest // nil for an archive file
 	head         *transfer      // for a piece, the transfer of the first one
 	maxBytes     int64
-	limitHint    string // follows maxBytes in an error
-	spool        *spool // set for a rival
+	maxPause     time.Duration // for which Retry-After may suspend it
+	limitHint    string        // follows maxBytes in an error
+	spool        *spool        // set for a rival
 	noteProgress func()
 	isRecheck    bool // see fetch.needsRecheck
 	start        time.Time
@@ -214,11 +215,7 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 		t.noteProgress()
 	}
 	if isCapped {
-		delay := t.mirror.reserveBandwidth(count)
-		t.mutex.Lock()
-		t.progress.throttled += delay
-		t.mutex.Unlock()
-		wait.Sleep(t.ctx, delay)
+		t.throttle(t.mirror.reserveBandwidth(count))
 	}
 	t.mirror.bytesFetched.Add(uint64(count))
 	if err == nil {
@@ -231,11 +228,13 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 func (t *transfer) resume(cause error) {
 	t.closeBody()
 	isResumable := t.location.base != nil && t.progress.receivedBytes > 0 && t.progress.response.sizeBytes > 0
+	// Within the prefix, a new attempt loses little. After it, the pause is waited out, and a race relieves t if another mirror can.
+	deadline := time.Now().Add(stallTimeout / 2)
+	if t.progress.receivedBytes > prefixBytes {
+		deadline = time.Now().Add(t.maxPause)
+	}
 	var delay time.Duration
-	for isResumable && t.failedResumes < maxFailedResumes && wait.Sleep(t.ctx, delay) {
-		if t.mirror.breaker.WaitForRetryAfter(t.ctx, stallTimeout/2) != nil {
-			break
-		}
+	for isResumable && t.failedResumes < maxFailedResumes && wait.Sleep(t.ctx, delay) && t.waitForRetryAfter(deadline) {
 		t.failedResumes++
 		err := t.connect()
 		if err == nil {
@@ -246,9 +245,33 @@ func (t *transfer) resume(cause error) {
 		delay = httpclient.ComputeBackoff(t.failedResumes + 2)
 		if status, ok := errors.AsType[*statusError](err); ok {
 			cause = fmt.Errorf("resume at byte %d: %w", t.progress.receivedBytes, status)
+			if status.retryAfter > 0 {
+				t.failedResumes-- // The deadline bounds these.
+			}
 		}
 	}
 	t.setError(cause)
+}
+
+// waitForRetryAfter reports whether the mirror allows a request by deadline. The wait counts as throttled, so it is slow but no stall.
+func (t *transfer) waitForRetryAfter(deadline time.Time) bool {
+	for {
+		retryTime := t.mirror.breaker.GetRetryAfterTime()
+		if !time.Now().Before(retryTime) {
+			return true
+		}
+		if retryTime.After(deadline) || !t.throttle(min(time.Until(retryTime), monitorInterval)) {
+			return false
+		}
+	}
+}
+
+// throttle waits for delay, and reports whether t is still active.
+func (t *transfer) throttle(delay time.Duration) bool {
+	t.mutex.Lock()
+	t.progress.throttled += delay
+	t.mutex.Unlock()
+	return wait.Sleep(t.ctx, delay)
 }
 
 func (t *transfer) setError(err error) {

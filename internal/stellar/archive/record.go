@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 )
 
@@ -92,6 +93,20 @@ func (r *RecordReader) AppendNext(destination []byte) ([]byte, error) {
 		remaining -= step
 	}
 	return destination, nil
+}
+
+// skipOversized discards the record for which AppendNext has returned ErrLimitExceeded, and returns its first four bytes.
+// It fails unless the stream has the whole record, since nearly every damaged mark states an oversized one.
+func (r *RecordReader) skipOversized() (firstWord []byte, _ error) {
+	sizeBytes, err := parseRecordMark(r.mark[:], math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
+	firstWord = make([]byte, 4)
+	if _, err = io.ReadFull(r.source, firstWord); err == nil {
+		_, err = io.CopyN(io.Discard, r.source, int64(sizeBytes-len(firstWord)))
+	}
+	return firstWord, err
 }
 
 // rejectEOF converts io.EOF for callers that need more input.

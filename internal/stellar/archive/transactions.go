@@ -207,6 +207,7 @@ type sequencedReader struct {
 	checkpoint  chain.Range
 	record      []byte
 	sequence    chain.Sequence // of record
+	isOversized bool           // record then holds only its sequence
 	isExhausted bool
 }
 
@@ -220,11 +221,21 @@ func (s *sequencedReader) findRecord(sequence chain.Sequence) ([]byte, error) {
 	if s.sequence != sequence {
 		return nil, nil
 	}
+	if s.isOversized {
+		return nil, &UnreadableLedgerError{Ledger: sequence, Cause: ErrLedgerTooLarge}
+	}
 	return s.record, nil
 }
 
 func (s *sequencedReader) readRecord() error {
 	record, err := s.reader.AppendNext(nil)
+	s.isOversized = false
+	if errors.Is(err, ErrLimitExceeded) {
+		if firstWord, skipErr := s.reader.skipOversized(); skipErr == nil {
+			record, err = firstWord, nil
+			s.isOversized = true
+		}
+	}
 	if errors.Is(err, io.EOF) {
 		s.isExhausted = true
 		return nil

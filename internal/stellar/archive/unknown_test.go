@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -41,5 +42,22 @@ func TestHeadersOfAnUnknownProtocolStillAnchorEarlierOnes(t *testing.T) {
 	anchor.Hash[0]++
 	if _, err := archive.ReadHeaders(bytes.NewReader(file), 127, &anchor); !errors.Is(err, archive.ErrHashMismatch) {
 		t.Errorf("with another anchor: expected ErrHashMismatch, actual %v", err)
+	}
+}
+
+// endlessInput fills no buffer, so that a read of any size costs no time.
+type endlessInput struct{}
+
+func (endlessInput) Read(buffer []byte) (int, error) { return len(buffer), nil }
+
+func TestOversizedRecordIsUnreadableOnlyIfTheFileHasAllOfIt(t *testing.T) {
+	const sizeBytes = archive.MaxLedgerBytes + 4
+	start := binary.BigEndian.AppendUint32(archive.AppendRecordMark(nil, sizeBytes), 70)
+	for presentBytes, isUnreadable := range map[int64]bool{sizeBytes - 4: true, 1000: false} {
+		file := io.MultiReader(bytes.NewReader(start), io.LimitReader(endlessInput{}, presentBytes))
+		err := archive.ReadTransactions(file, []chain.Ledger{{Sequence: 70}})
+		if errors.Is(err, archive.ErrLedgerTooLarge) != isUnreadable || errors.Is(err, archive.ErrLimitExceeded) == isUnreadable {
+			t.Errorf("%d bytes of the record: expected an unreadable ledger=%t, actual %v", presentBytes, isUnreadable, err)
+		}
 	}
 }

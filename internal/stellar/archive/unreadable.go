@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -25,8 +27,8 @@ func (e *UnreadableLedgerError) Error() string {
 
 func (e *UnreadableLedgerError) Unwrap() error { return e.Cause }
 
-// ErrLedgerTooLarge reports meta above MaxLedgerBytes.
-var ErrLedgerTooLarge = fmt.Errorf("its meta exceeds %d MiB, the limit of this version of ledgersync; "+
+// ErrLedgerTooLarge reports meta, or a record of an archive file, above MaxLedgerBytes.
+var ErrLedgerTooLarge = fmt.Errorf("its meta or its record exceeds %d MiB, the limit of this version of ledgersync; "+
 	"use a source without diagnostic events, or upgrade ledgersync", MaxLedgerBytes>>20)
 
 // FindUnreadableLedger returns the *UnreadableLedgerError in err, or nil.
@@ -81,10 +83,25 @@ func explainMetaError(ledger chain.Sequence, version uint32, isNewer bool, cause
 	if unknown, isUnknown := errors.AsType[*UnknownProtocolError](cause); isUnknown && isNewer {
 		return &UnreadableLedgerError{Ledger: ledger, Cause: unknown}
 	}
+	if !isNewer && hasNextVersion(cause) { // A newer producer may write the ledgers of a known protocol in its own format.
+		return &UnreadableLedgerError{Ledger: ledger, Cause: &UnknownProtocolError{cause: cause}}
+	}
 	if _, isViewError := errors.AsType[*xdr.ViewError](cause); !isViewError || !isNewer || IsTruncation(cause) {
 		return nil
 	}
 	return &UnreadableLedgerError{Ledger: ledger, Cause: &UnknownProtocolError{Version: version, cause: cause}}
+}
+
+// hasNextVersion reports whether err, an error of an XDR view, is for a union whose discriminant could be one of its next versions.
+// The error does not name the union. The highest known version is 4, and damage rarely leaves so small a value.
+func hasNextVersion(err error) bool {
+	const maxNextVersion = 8
+	failure, isViewError := errors.AsType[*xdr.ViewError](err)
+	if !isViewError || failure.Kind != xdr.ViewErrUnknownDiscriminant {
+		return false
+	}
+	version, err := strconv.Atoi(strings.TrimPrefix(failure.Detail, "discriminant "))
+	return err == nil && version > 0 && version <= maxNextVersion
 }
 
 // largeInputSlots belongs to the process, as its memory does.
