@@ -175,9 +175,8 @@ func TestShallowChunkCrossesIntoProtocol20(t *testing.T) {
 	lake := laketest.WriteLake(t, source.Passphrase, 64, source.RecordedMeta)
 	startCommand(t, listSyncArguments(directory, listArguments(restartLedger, "--meta-source", lake, "--exit-when-synced"))...).requireExit(t, exitSuccess)
 	url := startCommand(t, listSyncArguments(directory, listArguments(lastLedger, "--meta-source", lake))...).waitForEndpoint(t, lastLedger)
-	requireShallowChunks(t, directory)
-	if !strings.Contains(strings.Join(findLogLines(t, directory, fallbackMarker), ""), fmt.Sprintf("ledger %d uses protocol", upgradeLedger)) {
-		t.Error("no shallow chunk has reached the upgrade")
+	if fallbackCount := requireShallowChunks(t, directory); fallbackCount > 0 {
+		t.Errorf("expected no fallback, actual %d", fallbackCount)
 	}
 	requireMethods(t, url, fmt.Sprintf("executed 1..%d, proven_meta %d..%d", upgradeLedger-1, upgradeLedger, lastLedger))
 	requireSameArchive(t, archiveDirectory, url)

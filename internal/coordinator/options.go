@@ -85,9 +85,9 @@ func (e *FlagError) Unwrap() error { return e.error }
 // defaultRemoteLevel balances the workers' starts against the stores' cores; see journal/deep-levels.md.
 const defaultRemoteLevel = 7
 
-// getRemoteLevel returns protocol.Settings.RemoteLevel. Only an engine that executes knows ahead which entries a ledger reads.
+// getRemoteLevel returns protocol.Settings.RemoteLevel.
 func (o *Options) getRemoteLevel() int {
-	if !o.ReadThrough || !engine.Executes(o.Engine) || o.RemoteLevel == bucketlist.LevelCount {
+	if !o.ReadThrough || !engine.ComputesState(o.Engine) || o.RemoteLevel == bucketlist.LevelCount {
 		return 0
 	}
 	return cmp.Or(o.RemoteLevel, defaultRemoteLevel)

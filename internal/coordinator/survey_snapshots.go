@@ -11,7 +11,6 @@ import (
 
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -94,7 +93,7 @@ func (s *surveyor) measureSnapshot(ctx context.Context, checkpoint chain.Sequenc
 func (s *surveyor) findShallowRange() (shallow chain.Range) {
 	level := s.options.getRemoteLevel()
 	for index, sample := range s.samples {
-		if level == 0 || bucketlist.HasShadows(sample.Version) || !replay.IsProtocolSupported(sample.Version) {
+		if level == 0 || bucketlist.HasShadows(sample.Version) {
 			continue
 		}
 		if shallow.Last = sample.Sequence; index == len(s.samples)-1 {

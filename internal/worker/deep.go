@@ -24,6 +24,9 @@ type deepSource struct {
 	replayer   *replayer
 	firstLevel int
 	resolver   *deeplevels.Resolver
+	// hotArchive is the source of the second list, if the start state has one. isHotArchive is set in that source.
+	hotArchive   *deepSource
+	isHotArchive bool
 
 	mutex sync.Mutex
 	// newBuckets holds the buckets that are prepared for checkpoints up to preparedThrough, until the engine takes them.
@@ -50,7 +53,17 @@ func (s *source) GetDeepOptions(ctx context.Context, start *archive.State) (*buc
 	}
 	r.deep = deep
 	memory := s.worker.memory
-	return &bucketlist.DeepOptions{Source: deep, FirstLevel: deep.firstLevel, MaxCacheBytes: memory.answerCacheBytes, MaxOverlayBytes: memory.overlayBytes}, nil
+	options := &bucketlist.DeepOptions{
+		Source: deep, FirstLevel: deep.firstLevel, MaxCacheBytes: memory.answerCacheBytes, MaxOverlayBytes: memory.overlayBytes,
+	}
+	if start.HotArchive != nil {
+		deep.hotArchive = &deepSource{
+			replayer: r, firstLevel: deep.firstLevel, resolver: deep.resolver.ForHotArchive(), isHotArchive: true,
+			newBuckets: map[segment.ObjectID]*remoteBucket{},
+		}
+		options.HotArchiveSource = deep.hotArchive
+	}
+	return options, nil
 }
 
 func (d *deepSource) getLease() *lease { return d.replayer.lease.Load() }
@@ -75,6 +88,9 @@ func (d *deepSource) GetLevels(checkpoint chain.Sequence) (*deeplevels.Levels, e
 
 // prepareChanges has the stores prepare, in the background, the changes of the deep levels that follow checkpoint within the lease.
 func (d *deepSource) prepareChanges(checkpoint chain.Sequence) {
+	if d.hotArchive != nil {
+		d.hotArchive.prepareChanges(checkpoint)
+	}
 	l := d.getLease()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -106,7 +122,7 @@ func (d *deepSource) prepareChange(l *lease, previous, change chain.Sequence) {
 				l.worker.leaseGroup.Go(func() { bucket.prepareObject(l) })
 			}
 		}
-		if prepare(after[level].Next, true); segment.IsStoredMerge(level, change) {
+		if prepare(after[level].Next, true); d.isHotArchive || segment.IsStoredMerge(level, change) {
 			prepare(after[level].Curr, false)
 		}
 	}
@@ -129,6 +145,11 @@ func (d *deepSource) getNewBucket(id segment.ObjectID, hasShadows, isKept bool) 
 // OpenBucket implements bucketlist.DeepSource.
 func (d *deepSource) OpenBucket(checkpoint chain.Sequence, hash chain.Hash, hasShadows bool) chain.RemoteBucket {
 	return d.getNewBucket(segment.ObjectID{Checkpoint: checkpoint, Hash: hash}, hasShadows, false)
+}
+
+// OpenScanned implements bucketlist.DeepSource.
+func (d *deepSource) OpenScanned(position bucketlist.Position, hash chain.Hash) bucketlist.RemoteParts {
+	return remoteParts{newRemoteBucket(d.replayer, segment.ObjectID{Checkpoint: position.GetCommitCheckpoint(), Hash: hash})}
 }
 
 // OpenParts implements bucketlist.DeepSource.

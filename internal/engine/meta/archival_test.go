@@ -140,7 +140,7 @@ func (c *archivalChain) appendLedger(plan ledgerPlan) {
 		hotBatch = append(hotBatch, bucketlist.Change{Kind: bucketlist.Live, Data: encodeValue(t, code)})
 	}
 	version := max(c.expected.version, plan.newVersion)
-	next, err := c.expected.addBatches(nil, version, liveBatch, hotBatch)
+	next, err := c.expected.addBatches(nil, &archive.Header{Sequence: c.expected.live.Ledger() + 1, Version: version}, liveBatch, hotBatch)
 	mustSucceed(t, err)
 	c.expected.close()
 	c.expected = next

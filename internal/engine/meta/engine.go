@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/lookahead"
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -86,7 +87,8 @@ func (e *Engine) Open(ctx context.Context, start *chain.Ledger) (engine.Session,
 	case !s.hasMeta(start):
 		err = newMissingSourceError(start, start.Sequence+1)
 	default:
-		if s.prover.state, err = loadState(ctx, s.prover.directory, e.options.Source, start); err != nil {
+		provider, _ := e.options.Source.(engine.DeepProvider)
+		if s.prover.state, err = loadState(ctx, s.prover.directory, e.options.Source, provider, start); err != nil {
 			err = fmt.Errorf("load the snapshot of ledger %d: %w", start.Sequence, err)
 		}
 	}
@@ -105,6 +107,11 @@ type session struct {
 	prover         Prover
 	// isTrusting means that the state of prover is that before a ledger of this checkpoint that was not proven.
 	isTrusting bool
+	// The remaining fields are for a prover with a shallow state.
+	lookahead lookahead.Window
+	// prefetchedLedger is the last ledger for whose input lookahead has fetched the entries.
+	prefetchedLedger chain.Sequence
+	forecast         scanForecaster
 }
 
 func (s *session) setLast(ledger *chain.Ledger) {
@@ -146,10 +153,15 @@ func (s *session) Advance(ctx context.Context, input []chain.Ledger, horizon cha
 	return batches[0], err
 }
 
-// AdvanceGroup implements engine.GroupAdvancer. If the executor fails on the
-// group, the session returns to the state before it and closes one ledger at a time.
+// AdvanceGroup implements engine.GroupAdvancer. If the group reaches a protocol that the executor lacks, or
+// the executor fails on it, the session closes one ledger at a time from the state before the group.
 func (s *session) AdvanceGroup(ctx context.Context, inputs [][]chain.Ledger, horizon chain.Sequence) (batches []chain.Batch, err error) {
-	if s.executor != nil {
+	lastInput := inputs[len(inputs)-1]
+	if s.executor == nil {
+		if err := s.fetchEntries(inputs, horizon); err != nil {
+			return nil, err
+		}
+	} else if s.canExecute(&lastInput[len(lastInput)-1]) {
 		if batches, err = s.execute(ctx, inputs, horizon); err == nil || s.executor != nil {
 			return batches, err
 		}
@@ -206,8 +218,13 @@ func advanceRecovering(ctx context.Context, executor replay.Session, inputs [][]
 
 // isEnvironmentError reports whether err has a cause that neither an engine nor a meta source can remedy.
 func isEnvironmentError(ctx context.Context, err error) bool {
+	return isStateError(err) || ctx.Err() != nil
+}
+
+// isStateError reports whether err is a failure to read the state, from the local disk or from the stores.
+func isStateError(err error) bool {
 	_, isDiskError := errors.AsType[*bucketlist.DiskError](err)
-	return isDiskError || ctx.Err() != nil
+	return isDiskError || errors.Is(err, bucketlist.ErrDeepUnavailable)
 }
 
 // closeLedgers closes each ledger of input by execution if it can, and otherwise from meta.

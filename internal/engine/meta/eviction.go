@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -17,6 +16,11 @@ import (
 type evictionIterator struct {
 	bucketlist.BucketID
 	offset int64
+}
+
+func convertIterator(stored *xdr.EvictionIterator) evictionIterator {
+	id := bucketlist.BucketID{Level: int(stored.BucketListLevel), IsCurr: stored.IsCurrBucket}
+	return evictionIterator{id, int64(stored.BucketFileOffset)}
 }
 
 // evictionScan repeats stellar-core's scan of the list before a ledger. The meta
@@ -40,13 +44,17 @@ func (s *evictionScan) run(iterator evictionIterator) (evictionIterator, error) 
 	if iterator.Level < firstLevel {
 		iterator = evictionIterator{BucketID: bucketlist.BucketID{Level: firstLevel, IsCurr: true}}
 	}
-	if s.list.WasReplaced(iterator.BucketID) {
+	if iterator.WasReplacedBy(s.list.Ledger()) {
 		iterator.offset = 0
 	}
 	start, remainingBytes := iterator.BucketID, int64(s.settings.EvictionScanSize)
 	for range 2 * bucketlist.LevelCount {
+		version, _, err := s.list.DescribeBucket(iterator.BucketID)
+		if err != nil {
+			return iterator, err
+		}
 		// Older buckets hold no contract entries, and do not count.
-		if version, _ := s.list.DescribeBucket(iterator.BucketID); version >= versionWithSoroban {
+		if version >= versionWithSoroban {
 			if remainingBytes > 0 {
 				endOffset, err := s.scanBucket(iterator, remainingBytes)
 				if err != nil {
@@ -72,16 +80,22 @@ func (s *evictionScan) run(iterator evictionIterator) (evictionIterator, error) 
 }
 
 func (s *evictionScan) scanBucket(iterator evictionIterator, minBytes int64) (endOffset int64, err error) {
-	if len(s.unseen) == 0 {
-		return s.list.ScanBucket(iterator.BucketID, iterator.offset, minBytes, nil)
+	endOffset, err = s.list.SkipRecords(iterator.BucketID, iterator.offset, minBytes)
+	if err != nil || len(s.unseen) == 0 {
+		return endOffset, err
 	}
-	var key []byte
-	return s.list.ScanBucket(iterator.BucketID, iterator.offset, minBytes, func(entry []byte, endOffset int64) {
-		if key, _ = bucketlist.AppendKey(key[:0], entry); s.unseen[string(key)] { // The key of a bucket record parses.
-			delete(s.unseen, string(key))
-			s.scannedValues[string(key)], s.afterLastSeen = bytes.Clone(entry), evictionIterator{iterator.BucketID, endOffset}
+	keys := slices.Collect(maps.Keys(s.unseen))
+	located, err := s.list.LocateEntries(iterator.BucketID, keys)
+	lastSeenOffset := iterator.offset
+	for index, found := range located {
+		if found.EndOffset > iterator.offset && found.EndOffset <= endOffset {
+			delete(s.unseen, keys[index])
+			s.scannedValues[keys[index]] = found.Entry
+			lastSeenOffset = max(lastSeenOffset, found.EndOffset)
+			s.afterLastSeen = evictionIterator{iterator.BucketID, lastSeenOffset}
 		}
-	})
+	}
+	return endOffset, err
 }
 
 // getNextBucket returns the bucket that the scan reads after id. The last level has no snap.
@@ -138,7 +152,7 @@ func (c *changeSet) applyEvictions(list *bucketlist.List, keys [][]byte, setting
 		return err
 	}
 	stored := setting.EvictionIterator
-	next, err := scan.run(evictionIterator{bucketlist.BucketID{Level: int(stored.BucketListLevel), IsCurr: stored.IsCurrBucket}, int64(stored.BucketFileOffset)})
+	next, err := scan.run(convertIterator(stored))
 	if err != nil {
 		return err
 	}

@@ -75,8 +75,16 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 		}
 		return err
 	}
+	defer func() {
+		if rejection != nil {
+			err = s.prover.state.deferToWholeSnapshot(ctx, err)
+		}
+	}()
 	if anchored.Meta != nil {
-		if err = accept(anchored); rejection == nil || isEnvironmentError(ctx, err) {
+		s.prover.isPrefetched = anchored.Sequence <= s.prefetchedLedger
+		err = accept(anchored)
+		s.prover.isPrefetched = false
+		if rejection == nil || isEnvironmentError(ctx, err) {
 			return closed, err
 		}
 	}
@@ -127,6 +135,9 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 
 // startTrusting closes a ledger whose state no meta gives, because of rejection. The rest of its checkpoint is trusted too.
 func (s *session) startTrusting(ctx context.Context, anchored *chain.Ledger, rejection error) (chain.Ledger, error) {
+	if s.prover.state.live.IsShallow() {
+		return chain.Ledger{}, rejection // A whole snapshot may prove the ledger.
+	}
 	closed, err := s.takeTrustedMeta(ctx, anchored)
 	if s.isTrusting = err == nil; s.isTrusting {
 		s.options.Warn(fmt.Errorf("ledgers %d..%d have the meta of a trusted source and the buckets of the archive, because %s",
@@ -153,7 +164,7 @@ func (s *session) takeTrustedMeta(ctx context.Context, anchored *chain.Ledger) (
 
 // reloadState ends the trusted ledgers of a checkpoint with the archive's snapshot.
 func (s *session) reloadState(ctx context.Context, checkpoint *chain.Ledger) error {
-	loaded, err := loadState(ctx, s.prover.directory, s.options.Source, checkpoint)
+	loaded, err := loadState(ctx, s.prover.directory, s.options.Source, nil, checkpoint)
 	if errors.Is(err, bucketlist.ErrMergeNotRestartable) {
 		return &engine.DivergenceError{Ledger: checkpoint.Sequence, Detail: "no meta gives its state, and trusted meta cannot be used while merges of protocol 11 or older are pending"}
 	}

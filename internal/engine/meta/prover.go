@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -34,6 +35,10 @@ type Prover struct {
 	repairs []bucketlist.Change
 	// refutedLiveHashes holds the hash of the live list in each state that the last call found not to match the header.
 	refutedLiveHashes []chain.Hash
+	// isPrefetched means that a shallow state has already fetched the entries that the next copy of meta names.
+	isPrefetched bool
+	// remoteBytes is the size of the buckets that a shallow live list did not hold at the last sample of protocols 20 to 22.
+	remoteBytes int64
 }
 
 // NewProver returns a prover after ledger 1, which has the given protocol
@@ -51,7 +56,7 @@ func (p *Prover) closeGenesis(version uint32, entries [][]byte) (err error) {
 	empty := state{live: bucketlist.New(p.directory)}
 	defer empty.close()
 	p.state.close()
-	p.state, err = empty.addBatches(p.directory, version, changes, nil)
+	p.state, err = empty.addBatches(p.directory, &archive.Header{Sequence: 1, Version: version}, changes, nil)
 	return err
 }
 
@@ -83,9 +88,8 @@ func (p *Prover) proveLedger(ledger *chain.Ledger, isTrusted bool) error {
 	if err == nil {
 		next, err = p.applyLedger(&header)
 	}
-	_, isDiskError := errors.AsType[*bucketlist.DiskError](err)
 	switch _, isMismatch := errors.AsType[*engine.InvalidMetaError](err); {
-	case isDiskError || isMismatch:
+	case isStateError(err) || isMismatch:
 		return err
 	case err != nil:
 		return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
@@ -121,6 +125,9 @@ func (p *Prover) applyLedger(header *archive.Header) (state, error) {
 	if p.parsed.IsGeneralized != (p.state.version >= versionWithSoroban) {
 		return state{}, fmt.Errorf("the format of its transaction set is not that of protocol %d", p.state.version)
 	}
+	if err := p.fetchEntries(header.Sequence); err != nil {
+		return state{}, err
+	}
 	changes := &p.changes
 	changes.begin(header.Sequence, p.state.version)
 	if changes.live, changes.hotArchive = p.state.live, nil; p.state.hotArchive != nil {
@@ -130,7 +137,7 @@ func (p *Prover) applyLedger(header *archive.Header) (state, error) {
 		return state{}, err
 	}
 	if p.state.version < versionWithSoroban {
-		return p.sealLedger(header)
+		return p.sealLedger(&p.state, header)
 	}
 	setting, err := changes.readSetting(xdr.ConfigSettingIdConfigSettingStateArchival)
 	if err != nil {
@@ -151,36 +158,67 @@ func (p *Prover) sealWithSizeWindow(header *archive.Header, samplePeriod uint32)
 	}
 	switch {
 	case samplePeriod == 0 || uint32(header.Sequence)%samplePeriod != 0:
-		next, err = p.sealLedger(header)
+		next, err = p.sealLedger(&p.state, header)
 	case header.Version < versionWithHotArchive:
-		window = window.appendSample(uint64(p.state.live.SumBucketSizes()))
-		next, err = p.sealAfterSample(header, window)
+		next, window, err = p.sealWithBucketSizes(header, window)
 	case len(window) > maxSearchedWindowSamples:
 		return state{}, fmt.Errorf("the size window has %d samples, the limit is %d", len(window), maxSearchedWindowSamples)
 	default:
-		err = fmt.Errorf("no sample gives the size window the mean %d", p.parsed.MeanStateSizeBytes)
-		for _, window = range window.listSuccessors(p.parsed.MeanStateSizeBytes) {
-			next, err = p.sealAfterSample(header, window)
-			if _, isMismatch := errors.AsType[*engine.InvalidMetaError](err); !isMismatch {
-				break
-			}
-		}
+		next, window, err = p.sealWithAnyWindow(header, window.listSuccessors(p.parsed.MeanStateSizeBytes))
+	}
+	if err != nil {
+		return state{}, err
 	}
 	// No hash covers the recorded mean, but the proven window determines it.
 	p.parsed.MeanStateSizeBytes = window.computeMean()
-	return next, err
+	return next, nil
 }
 
-func (p *Prover) sealAfterSample(header *archive.Header, window sizeWindow) (state, error) {
-	if err := p.changes.writeSizeWindow(window); err != nil {
-		return state{}, err
+// sealWithBucketSizes samples the size of the live list, as protocols 20 to 22 do. The stores would have to load every deep
+// curr for its size, so a shallow list first tries the samples that the recorded mean allows. The header hash selects one.
+func (p *Prover) sealWithBucketSizes(header *archive.Header, window sizeWindow) (state, sizeWindow, error) {
+	live := p.state.live
+	if live.IsShallow() && len(window) <= maxSearchedWindowSamples {
+		localBytes, candidates := live.SumLocalBucketSizes(), window.listSuccessors(p.parsed.MeanStateSizeBytes)
+		candidates = slices.Insert(candidates, 0, window.appendSample(uint64(localBytes+p.remoteBytes)))
+		next, proven, err := p.sealWithAnyWindow(header, candidates)
+		if err == nil {
+			p.remoteBytes = int64(proven[len(proven)-1]) - localBytes
+		}
+		if !isStateMismatch(err) {
+			return next, proven, err
+		}
 	}
-	return p.sealLedger(header)
+	sizeBytes, err := live.SumBucketSizes()
+	if err != nil {
+		return state{}, nil, err
+	}
+	p.remoteBytes = sizeBytes - live.SumLocalBucketSizes()
+	return p.sealWithAnyWindow(header, []sizeWindow{window.appendSample(uint64(sizeBytes))})
 }
 
-// sealLedger returns the state with the batches of p.changes, if that has the hash in header.
-func (p *Prover) sealLedger(header *archive.Header) (state, error) {
-	next, err := p.state.addBatches(p.directory, header.Version, p.changes.buildBatch(), p.changes.hotChanges)
+// sealWithAnyWindow is sealLedger with the first of candidates that gives the hash in header.
+func (p *Prover) sealWithAnyWindow(header *archive.Header, candidates []sizeWindow) (next state, window sizeWindow, _ error) {
+	spilled, err := p.state.spill()
+	if err != nil {
+		return state{}, nil, err
+	}
+	defer spilled.close()
+	err = fmt.Errorf("no sample gives the size window the mean %d", p.parsed.MeanStateSizeBytes)
+	for _, window = range candidates {
+		if err = p.changes.writeSizeWindow(window); err == nil {
+			next, err = p.sealLedger(&spilled, header)
+		}
+		if !isStateMismatch(err) {
+			break
+		}
+	}
+	return next, window, err
+}
+
+// sealLedger returns previous with the batches of p.changes, if that has the hash in header.
+func (p *Prover) sealLedger(previous *state, header *archive.Header) (state, error) {
+	next, err := previous.addBatches(p.directory, header, p.changes.buildBatch(), p.changes.hotChanges)
 	if err != nil {
 		return state{}, err
 	}

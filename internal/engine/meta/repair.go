@@ -178,7 +178,7 @@ func (s *session) findArchiveRepairs(ctx context.Context, checkpoint *chain.Ledg
 // listRewrittenEntries returns the entries in the first levels of later that earlier has with another value.
 func listRewrittenEntries(earlier, later *bucketlist.List, levelCount int) (changes []bucketlist.Change, err error) {
 	isListed := map[string]bool{}
-	visit := func(entry []byte, _ int64) {
+	visit := func(entry []byte) {
 		key, _ := bucketlist.AppendKey(nil, entry) // The key of a bucket record parses.
 		previous, found, getErr := earlier.Get(nil, key)
 		if err = errors.Join(err, getErr); found && string(previous) != string(entry) && !isListed[string(key)] {
@@ -188,10 +188,8 @@ func listRewrittenEntries(earlier, later *bucketlist.List, levelCount int) (chan
 	}
 	for index := 2*levelCount - 1; index >= 0; index-- { // oldest first
 		id := bucketlist.BucketID{Level: index / 2, IsCurr: index%2 == 0}
-		if version, sizeBytes := later.DescribeBucket(id); version >= versionWithRepairedArchive {
-			if _, scanErr := later.ScanBucket(id, 0, sizeBytes, visit); scanErr != nil {
-				return nil, scanErr
-			}
+		if visitErr := later.VisitEntries(id, versionWithRepairedArchive, visit); visitErr != nil {
+			return nil, visitErr
 		}
 	}
 	return changes, err

@@ -30,8 +30,10 @@ type state struct {
 	version    uint32
 }
 
-// loadState loads the snapshot of checkpoint, an anchored ledger.
-func loadState(ctx context.Context, directory *bucketlist.Directory, source engine.Source, checkpoint *chain.Ledger) (loaded state, err error) {
+// loadState loads the snapshot of checkpoint, an anchored ledger. With a nil provider it holds every level.
+func loadState(
+	ctx context.Context, directory *bucketlist.Directory, source engine.Source, provider engine.DeepProvider, checkpoint *chain.Ledger,
+) (loaded state, err error) {
 	header, err := archive.ParseHeader(checkpoint.Header)
 	if err != nil {
 		return state{}, err
@@ -39,6 +41,14 @@ func loadState(ctx context.Context, directory *bucketlist.Directory, source engi
 	published, err := fetchStateFile(ctx, source, checkpoint)
 	if err != nil {
 		return state{}, err
+	}
+	if provider != nil {
+		options, err := provider.GetDeepOptions(ctx, published)
+		if err != nil {
+			return state{}, err
+		} else if options != nil {
+			return loadShallowState(ctx, directory, source, published, header.Version, *options)
+		}
 	}
 	loaded.version = header.Version
 	if loaded.live, err = bucketlist.RestoreState(ctx, directory, published, source); err == nil && published.HotArchive != nil {
@@ -96,15 +106,37 @@ func combineHashes(live, hotArchive chain.Hash) chain.Hash {
 	return sha256.Sum256(append(live[:], hotArchive[:]...))
 }
 
-// addBatches returns the state after the next ledger, whose header has the given version. s is unchanged.
-func (s *state) addBatches(directory *bucketlist.Directory, version uint32, liveChanges, hotChanges []bucketlist.Change) (next state, err error) {
-	ledger := s.live.Ledger() + 1
-	next = state{live: s.live.Clone(), version: version}
+// spill returns a copy of s after bucketlist.List.Spill. s is unchanged.
+func (s *state) spill() (spilled state, err error) {
+	spilled = s.clone()
+	for _, list := range spilled.listLists() {
+		if err := list.Spill(); err != nil {
+			spilled.close()
+			return state{}, fmt.Errorf("add ledger %d to the bucket list: %w", s.live.Ledger()+1, err)
+		}
+	}
+	return spilled, nil
+}
+
+func (s *state) clone() state {
+	clone := state{live: s.live.Clone(), version: s.version}
+	if s.hotArchive != nil {
+		clone.hotArchive = s.hotArchive.Clone()
+	}
+	return clone
+}
+
+// addBatches returns the state after the ledger of header. s, which may be the result of spill, is unchanged.
+func (s *state) addBatches(
+	directory *bucketlist.Directory, header *archive.Header, liveChanges, hotChanges []bucketlist.Change,
+) (next state, err error) {
+	ledger, version := header.Sequence, header.Version
+	next = s.clone()
+	next.version = version
 	err = next.live.AddBatch(ledger, version, liveChanges)
 	switch {
 	case err != nil:
 	case s.hotArchive != nil:
-		next.hotArchive = s.hotArchive.Clone()
 		err = next.hotArchive.AddHotArchiveBatch(ledger, version, hotChanges)
 	case version >= versionWithHotArchive: // The ledger of the upgrade adds no batch.
 		next.hotArchive, err = bucketlist.RestoreHotArchive(context.Background(), directory, ledger, archive.Levels{}, nil)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/lookahead"
 	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/signature"
@@ -35,7 +36,7 @@ type session struct {
 	source engine.Source
 	// divergentResults is the computed results record of a ledger whose txSetResultHash has diverged.
 	divergentResults []byte
-	lookahead        lookahead
+	lookahead        lookahead.Window
 }
 
 func (s *session) Close() { s.closer.close() }

@@ -17,7 +17,7 @@ func (f NoGoodCopy) IsHalting() bool {
 
 // HasRemoteLevel reports whether the chunks leave deep levels to the stores.
 func (c *Cluster) HasRemoteLevel() bool {
-	return c.RemoteLevel >= bucketlist.MinDeepLevel && c.RemoteLevel < bucketlist.LevelCount && engine.Executes(cmp.Or(c.Engine, engine.NameReplay))
+	return c.RemoteLevel >= bucketlist.MinDeepLevel && c.RemoteLevel < bucketlist.LevelCount && engine.ComputesState(cmp.Or(c.Engine, engine.NameReplay))
 }
 
 // GetNoGoodCopyCheckpoint returns the checkpoint of file. For a deep file, that is the first one after file.At at which
@@ -37,7 +37,7 @@ func (s *Scenario) validateDeepLevels(v *validator) {
 	}
 	requireRemoteLevel := func(key, value string) {
 		if !s.Cluster.HasRemoteLevel() {
-			v.fail("%s=%q needs the replay engine and a cluster.remote_level below %d", key, value, bucketlist.LevelCount)
+			v.fail("%s=%q needs the replay or the meta engine, and a cluster.remote_level below %d", key, value, bucketlist.LevelCount)
 		}
 	}
 	for index, file := range s.NoGoodCopy {

@@ -38,18 +38,35 @@ type Part struct {
 	Hash chain.Hash
 }
 
-// Resolver remembers what it has read, about 1 kB for each checkpoint. It is safe for concurrent use.
+// Resolver remembers what it has read, about 2 kB for each checkpoint. It is safe for concurrent use.
 type Resolver struct {
 	source     Source
 	firstLevel int
-	fetches    singleflight.Group
-	// states holds the *Levels of checkpoints, without pending merges, and hasShadows the result of HasShadows by ledger.
+	// isHotArchive selects the list of a state file that it reads.
+	isHotArchive bool
+	*resolvedFiles
+}
+
+// resolvedFiles is what the resolvers of both lists share.
+type resolvedFiles struct {
+	fetches singleflight.Group
+	// states holds the *provenLists of checkpoints, and hasShadows the result of HasShadows by ledger.
 	states, hasShadows sync.Map
 }
 
+// provenLists is a state file without its pending merges. An absent hot archive is empty.
+type provenLists struct{ live, hotArchive Levels }
+
 // NewResolver returns a resolver of the levels from firstLevel on.
 func NewResolver(source Source, firstLevel int) *Resolver {
-	return &Resolver{source: source, firstLevel: firstLevel}
+	return &Resolver{source: source, firstLevel: firstLevel, resolvedFiles: &resolvedFiles{}}
+}
+
+// ForHotArchive returns a resolver of the hot archive that shares the files of r.
+func (r *Resolver) ForHotArchive() *Resolver {
+	hotArchive := *r
+	hotArchive.isHotArchive = true
+	return &hotArchive
 }
 
 // fetchOnce returns the value of ledger in table. Concurrent callers share one call of fetch, and a failure is not kept.
@@ -72,16 +89,30 @@ func (r *Resolver) AddState(state *archive.State) {
 	r.states.Store(state.CurrentLedger, getProvenLevels(state))
 }
 
-func getProvenLevels(state *archive.State) *Levels {
-	levels := new(Levels)
-	for index := range levels {
-		levels[index] = bucketlist.Level{Curr: state.Levels[index].Curr, Snap: state.Levels[index].Snap}
+func getProvenLevels(state *archive.State) *provenLists {
+	lists := new(provenLists)
+	for index, level := range state.Levels {
+		lists.live[index] = bucketlist.Level{Curr: level.Curr, Snap: level.Snap}
+		if state.HotArchive != nil {
+			lists.hotArchive[index] = bucketlist.Level{Curr: state.HotArchive[index].Curr, Snap: state.HotArchive[index].Snap}
+		}
 	}
-	return levels
+	return lists
 }
 
 func (r *Resolver) getState(ctx context.Context, checkpoint chain.Sequence) (*Levels, error) {
-	return fetchOnce(r, &r.states, checkpoint, func() (*Levels, error) {
+	lists, err := r.getLists(ctx, checkpoint)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.isHotArchive:
+		return &lists.hotArchive, nil
+	}
+	return &lists.live, nil
+}
+
+func (r *Resolver) getLists(ctx context.Context, checkpoint chain.Sequence) (*provenLists, error) {
+	return fetchOnce(r, &r.states, checkpoint, func() (*provenLists, error) {
 		headers, err := r.source.GetHeaders(ctx, checkpoint)
 		if err != nil {
 			return nil, err
@@ -102,7 +133,7 @@ func (r *Resolver) getState(ctx context.Context, checkpoint chain.Sequence) (*Le
 // HasShadows reports whether a merge with shadows is pending into a level after ledger.
 func (r *Resolver) HasShadows(ctx context.Context, ledger chain.Sequence, level int) (bool, error) {
 	decisive := bucketlist.GetMergeVersionLedger(ledger, level)
-	if decisive == 0 {
+	if decisive == 0 || r.isHotArchive {
 		return false, nil
 	}
 	// The protocol never decreases, so the oldest bucket usually answers for all.

@@ -24,12 +24,17 @@ type DeepSource interface {
 	OpenParts(checkpoint chain.Sequence) (RemoteParts, error)
 	// OpenBucket returns a deep bucket that is new at checkpoint. It must not block.
 	OpenBucket(checkpoint chain.Sequence, hash chain.Hash, hasShadows bool) chain.RemoteBucket
+	// OpenScanned returns the one bucket at position, which has hash. It must not block.
+	OpenScanned(position Position, hash chain.Hash) RemoteParts
 }
 
-// DeepOptions configures a list that does not hold its deep levels. Every ledger of
-// the list must have a protocol up to 19, and its other levels must have no shadows.
+// DeepOptions configures a list that does not hold its deep levels. Its other levels must have no shadows.
 type DeepOptions struct {
 	Source DeepSource
+	// HotArchiveSource is the Source of the hot archive of the same state, if that has one.
+	HotArchiveSource DeepSource
+	// SkipsResidents omits the fetch of all offers and pools, which only execution reads without naming them.
+	SkipsResidents bool
 	// FirstLevel is at least MinDeepLevel.
 	FirstLevel int
 	// MaxCacheBytes bounds the answers of Source that the list keeps, apart from the pinned ones. Larger resident entries go to a file.
@@ -44,6 +49,7 @@ type deepState struct {
 	// overlay is the merge of the earlier snaps of the last local level, as far as remote lacks them.
 	overlay *bucket
 	remote  *remoteState
+	scans   *remoteScans
 }
 
 // newStub returns a bucket that has a hash and no records, or nil for the zero hash.
@@ -60,13 +66,19 @@ func newStub(hash chain.Hash, hasShadows bool) *bucket {
 
 // RestoreShallow is RestoreState for a list that leaves its deep levels to options.Source.
 func RestoreShallow(ctx context.Context, directory *Directory, state *archive.State, source BucketSource, options DeepOptions) (*List, error) {
-	ledger, last := state.CurrentLedger, options.FirstLevel-1
+	return restoreShallow(ctx, directory, state.CurrentLedger, state.Levels, source, options)
+}
+
+func restoreShallow(
+	ctx context.Context, directory *Directory, ledger chain.Sequence, levels archive.Levels, source BucketSource, options DeepOptions,
+) (*List, error) {
+	last := options.FirstLevel - 1
 	deepLevels, err := options.Source.GetLevels(ledger)
 	if err != nil {
 		return nil, wrapDeepError(err)
 	}
 	var local archive.Levels
-	copy(local[:], state.Levels[:options.FirstLevel])
+	copy(local[:], levels[:options.FirstLevel])
 	local[last].Snap = chain.Hash{}
 	for index := options.FirstLevel; index < LevelCount; index++ {
 		local[index].Next.State = archive.NextOutput // of no bucket, so that nothing is resolved
@@ -89,8 +101,8 @@ func RestoreShallow(ctx context.Context, directory *Directory, state *archive.St
 		remote.getResident().Release()
 		return nil, err
 	}
-	list.deep = deepState{DeepOptions: options, remote: remote}
-	list.levels[last].snap = newStub(state.Levels[last].Snap, false)
+	list.deep = deepState{DeepOptions: options, remote: remote, scans: newRemoteScans(options.Source)}
+	list.levels[last].snap = newStub(levels[last].Snap, false)
 	list.setDeepLevels(deepLevels)
 	list.updateHash(LevelCount, true)
 	return list, nil
@@ -141,6 +153,7 @@ func (l *List) spillIntoDeep() error {
 	last.snap.releaseSuperseded()
 	last.snap, last.curr = last.curr, nil
 	l.setDeepLevels(levels)
+	l.deep.scans.dropReplaced(l)
 	return nil
 }
 

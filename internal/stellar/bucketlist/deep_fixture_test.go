@@ -35,6 +35,14 @@ func listCollidingEntries(newData func(number int) xdr.LedgerEntryData) []entryE
 	}
 }
 
+// newContractData returns the entries of one contract.
+func newContractData(number int) xdr.LedgerEntryData {
+	return xdr.LedgerEntryData{Type: xdr.LedgerEntryTypeContractData, ContractData: &xdr.ContractDataEntry{
+		Contract: xdr.ScAddress{Type: xdr.ScAddressTypeScAddressTypeContract, ContractId: &xdr.ContractId{1}},
+		Key:      xdr.ScVal{Type: xdr.ScValTypeScvI32, I32: new(xdr.Int32(number))}, Val: xdr.ScVal{Type: xdr.ScValTypeScvVoid},
+	}}
+}
+
 // listDeepTestEntries returns entries of resident and other types, among them keys with one tag and accounts with one prefix.
 func listDeepTestEntries() (entries []entryEncoder) {
 	newSimilarID := func(number int) xdr.AccountId {
@@ -50,9 +58,11 @@ func listDeepTestEntries() (entries []entryEncoder) {
 	})...)
 	entries = append(entries, listCollidingEntries(func(number int) xdr.LedgerEntryData { return newData(newAccountID(1), number) })...)
 	entries = append(entries, listCollidingEntries(func(number int) xdr.LedgerEntryData { return newData(newSimilarID(number), 0) })...)
+	entries = append(entries, listCollidingEntries(newContractData)...)
 	for number := range 16 {
 		owner := newAccountID(number % 4)
 		entries = append(entries,
+			newEntryEncoder(newContractData(-1-number)),
 			newEntryEncoder(xdr.LedgerEntryData{Account: &xdr.AccountEntry{AccountId: newAccountID(number)}}),
 			newEntryEncoder(newData(owner, -1-number)),
 			newEntryEncoder(xdr.LedgerEntryData{Type: xdr.LedgerEntryTypeOffer, Offer: &xdr.OfferEntry{SellerId: owner, OfferId: xdr.Int64(number)}}),
@@ -170,6 +180,16 @@ func (s *fakeDeepSource) OpenParts(checkpoint chain.Sequence) (RemoteParts, erro
 		}
 	}
 	return parts, nil
+}
+
+func (s *fakeDeepSource) OpenScanned(position Position, hash chain.Hash) RemoteParts {
+	if expected := s.history.getHash(position); hash != expected {
+		s.t.Errorf("hash of %+v: expected %s, actual %s", position, expected, hash)
+	}
+	served, err := s.history.directory.OpenServed(context.Background(), hash, s.history.fetchBucket)
+	requireNoError(s.t, err)
+	s.t.Cleanup(served.Release)
+	return &fakeParts{source: s, buckets: []*ServedBucket{served}}
 }
 
 func (s *fakeDeepSource) OpenBucket(_ chain.Sequence, hash chain.Hash, hasShadows bool) chain.RemoteBucket {

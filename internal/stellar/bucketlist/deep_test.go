@@ -79,6 +79,9 @@ func requireEqualReads(t *testing.T, random *rand.Rand, keys [][]byte, whole, sh
 		}
 	}
 	for _, prefix := range prefixes {
+		if len(prefix) == 4 && shallow.deep.SkipsResidents {
+			continue
+		}
 		if expected, actual := scanEntries(t, whole, prefix), scanEntries(t, shallow, prefix); !bytes.Equal(expected, actual) {
 			t.Fatalf("ledger %d: scan of %x: expected %x, actual %x", whole.Ledger(), prefix, expected, actual)
 		}
@@ -149,6 +152,7 @@ func (h *deepHistory) compareSession(t *testing.T, random *rand.Rand, start, las
 		}
 		if isRebased || isSpillLedger(whole.Ledger(), options.FirstLevel-1) || random.Uint32N(uint32(last-start)) < 20 {
 			requireEqualReads(t, random, h.keys, whole, shallow)
+			requireEqualScan(t, random, h.keys, whole, shallow)
 			counts.overlays += min(shallow.deep.overlay.getRecordCount(), 1)
 			counts.rotations += min(shallow.deep.remote.previous.count, 1)
 		}
@@ -178,6 +182,7 @@ func TestShallowListEqualsWholeList(t *testing.T) {
 				deepest := getLastSpill(test.last, int(math.Log2(float64(test.last))-1)/2) - 1
 				for index, start := range []chain.Sequence{first, first + interval - chain.CheckpointLedgers, (first + chain.Sequence(random.Uint32N(uint32(test.last-first)))).Checkpoint(), max(deepest, first)} {
 					options := DeepOptions{FirstLevel: firstLevel, MaxCacheBytes: []int{1 << 20, 1024}[index%2], MaxOverlayBytes: []int{math.MaxInt, 0, 2000, 500}[index]}
+					options.SkipsResidents = index == 2
 					h.compareSession(t, random, start, min(start+[]chain.Sequence{40, 9, 9, 5}[index]*interval, test.last), options, &counts)
 				}
 			}
@@ -194,6 +199,11 @@ func TestPrefetchedReadsAreNoMisses(t *testing.T) {
 	prefetch := list.NewPrefetch(false)
 	for _, prefix := range listScanPrefixes(h.keys) {
 		prefetch.AddScan(prefix)
+	}
+	for _, ledgerKey := range h.keys {
+		if needsKeyQuery(xdr.LedgerEntryType(binary.BigEndian.Uint32(ledgerKey))) {
+			prefetch.AddKey(ledgerKey)
+		}
 	}
 	requireNoError(t, prefetch.Fetch(nil))
 	for _, ledgerKey := range h.keys {

@@ -23,9 +23,22 @@ func RestoreHotArchive(ctx context.Context, directory *Directory, ledger chain.S
 	if source != nil {
 		fetch = source.GetBucket
 	}
+	return restoreList(ctx, directory, ledger, markEmptyMerges(levels), fetch, nil)
+}
+
+// RestoreShallowHotArchive is RestoreShallow for the hot archive of state, which leaves its deep levels to options.HotArchiveSource.
+func RestoreShallowHotArchive(
+	ctx context.Context, directory *Directory, state *archive.State, source BucketSource, options DeepOptions,
+) (*List, error) {
+	options.Source = options.HotArchiveSource
+	options.SkipsResidents = true
+	return restoreShallow(ctx, directory, state.CurrentLedger, markEmptyMerges(*state.HotArchive), source, options)
+}
+
+func markEmptyMerges(levels archive.Levels) archive.Levels {
 	for index := range levels {
 		// This applies only to the levels that no batch has reached, whose pending output is empty.
 		levels[index].Next = archive.Next{State: archive.NextOutput}
 	}
-	return restoreList(ctx, directory, ledger, levels, fetch, nil)
+	return levels
 }

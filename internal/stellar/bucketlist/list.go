@@ -47,6 +47,8 @@ type List struct {
 	horizon   chain.Sequence
 	levels    [LevelCount]level
 	deep      deepState
+	// spilledLevelCount is 0 unless Spill has begun ledger. It is then the number of levels whose hashes are outdated.
+	spilledLevelCount int
 	// previousHashes holds the buckets that the last checkpoint before ledger references.
 	previousHashes []chain.Hash
 
@@ -146,9 +148,25 @@ func (l *List) AddBatch(ledger chain.Sequence, protocolVersion uint32, changes [
 }
 
 func (l *List) addBatch(ledger chain.Sequence, protocolVersion uint32, changes []Change) error {
-	if ledger != l.ledger+1 {
-		return fmt.Errorf("expected ledger %d", l.ledger+1)
+	if l.spilledLevelCount == 0 && ledger == l.ledger+1 {
+		if err := l.Spill(); err != nil {
+			return err
+		}
+	} else if l.spilledLevelCount == 0 || ledger != l.ledger {
+		return fmt.Errorf("expected ledger %d", l.ledger+1-chain.Sequence(min(l.spilledLevelCount, 1)))
 	}
+	if err := l.addFreshBucket(protocolVersion, changes); err != nil {
+		return err
+	}
+	l.updateHash(l.spilledLevelCount, false)
+	l.spilledLevelCount = 0
+	return nil
+}
+
+// Spill does the part of the next ledger that does not depend on its changes, so that several clones
+// can try different batches at little cost. Only Clone, Close and AddBatch for l.Ledger() may follow.
+func (l *List) Spill() error {
+	ledger := l.ledger + 1
 	if l.ledger.IsCheckpoint() {
 		if err := l.recordCheckpoint(); err != nil {
 			return err
@@ -171,10 +189,7 @@ func (l *List) addBatch(ledger chain.Sequence, protocolVersion uint32, changes [
 			return fmt.Errorf("merge into level %d: %w", index, err)
 		}
 	}
-	if err := l.addFreshBucket(protocolVersion, changes); err != nil {
-		return err
-	}
-	l.updateHash(deepest+1, false)
+	l.spilledLevelCount = deepest + 1
 	return nil
 }
 

@@ -1,6 +1,13 @@
 package bucketlist
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/stellar/chain"
+)
 
 // Prefetch collects the reads that a shallow list is expected to make, and fetches their remote entries
 // in one request to each bucket. It never affects a result: a read that it lacks waits for a request of its own.
@@ -9,17 +16,35 @@ type Prefetch struct {
 	remote    *remoteState
 	isPinned  bool
 	selectors []selector
+	keys      map[string]struct{}
+	scans     *remoteScans
 }
 
 // NewPrefetch returns an empty Prefetch for l, which is shallow. With isPinned, its entries are kept until the list is rebased.
 func (l *List) NewPrefetch(isPinned bool) *Prefetch {
-	return &Prefetch{remote: l.deep.remote, isPinned: isPinned}
+	return &Prefetch{remote: l.deep.remote, isPinned: isPinned, keys: map[string]struct{}{}, scans: l.deep.scans}
 }
 
 // AddKey announces a Get. It ignores a malformed ledgerKey.
 func (p *Prefetch) AddKey(ledgerKey []byte) {
-	if parsed, err := parseKey(ledgerKey); err == nil {
+	switch parsed, err := parseKey(ledgerKey); {
+	case err != nil:
+	case needsKeyQuery(parsed.entryType):
+		p.keys[string(ledgerKey)] = struct{}{}
+	default:
 		p.addSelector(selector(parsed.computeTag()))
+	}
+}
+
+// IsRemote reports whether an entry that was last modified in a ledger is in the remote buckets.
+func (p *Prefetch) IsRemote(lastModified chain.Sequence) bool {
+	return lastModified <= p.remote.lastLedger
+}
+
+// AddEvictedKey announces a LocateEntries before ledger is added. It ignores a malformed ledgerKey.
+func (p *Prefetch) AddEvictedKey(ledgerKey []byte, ledger chain.Sequence) {
+	if _, err := parseKey(ledgerKey); err == nil {
+		p.scans.addEvictedKey(ledgerKey, ledger)
 	}
 }
 
@@ -33,14 +58,23 @@ func (p *Prefetch) AddScan(keyPrefix []byte) {
 func (p *Prefetch) addSelector(asked selector) {
 	// Most repetitions are among the few keys of one transaction.
 	const recentCount = 4
-	if !isResident(tag(asked).getPrefix()) && !slices.Contains(p.selectors[max(len(p.selectors)-recentCount, 0):], asked) {
+	if !p.remote.isResident(tag(asked).getPrefix()) && !slices.Contains(p.selectors[max(len(p.selectors)-recentCount, 0):], asked) {
 		p.selectors = append(p.selectors, asked)
 	}
 }
 
 // Fetch fetches what was added since the last call, as far as the list does not have it. It
-// calls visit, which may be nil and may add more, with each LedgerEntry that has arrived.
+// calls visit, which may be nil and may add more, with each LedgerEntry other than contract data that has arrived.
 func (p *Prefetch) Fetch(visit func(entry []byte)) error {
+	var group errgroup.Group
+	if keys := p.keys; len(keys) > 0 {
+		p.keys = map[string]struct{}{}
+		group.Go(func() error { return p.remote.keys.prefetch(keys) })
+	}
+	return cmp.Or(p.fetchSelectors(visit), group.Wait())
+}
+
+func (p *Prefetch) fetchSelectors(visit func(entry []byte)) error {
 	table := &p.remote.current
 	if p.isPinned {
 		table = &p.remote.pinned

@@ -13,7 +13,7 @@ import (
 
 // A query asks a bucket in another process for records. It is little-endian 64-bit words: a set of
 // entry types, as one bit for each, and then selectors. The answer is the records of those types in
-// their order, and then the records of each selector, all as a bucket encodes them.
+// their order, and then the records of each selector, all as a bucket encodes them. key_query.go has the other kinds.
 const queryWordBytes = 8
 
 // selector is the tag of a key, or a tag prefix, which stands for an account's entries of one type. A tag has
@@ -86,10 +86,24 @@ func (b *ServedBucket) Verify(sink io.Writer) error {
 
 // WriteAnswer writes the answer to a query. After an error, what it has written must be discarded.
 func (b *ServedBucket) WriteAnswer(output io.Writer, query []byte) (err error) {
-	if len(query) == 0 || len(query)%queryWordBytes != 0 {
-		return fmt.Errorf("the query has %d bytes, expected a positive multiple of %d", len(query), queryWordBytes)
+	if len(query) < queryWordBytes {
+		return fmt.Errorf("the query has %d bytes, expected at least %d", len(query), queryWordBytes)
 	}
 	defer recoverFault(debug.SetPanicOnFault(true), &err, b.file.verify)
+	switch binary.LittleEndian.Uint64(query) {
+	case keyQuery:
+		return b.writeKeyAnswer(output, query[queryWordBytes:])
+	case layoutQuery:
+		return b.writeLayoutAnswer(output, query[queryWordBytes:])
+	}
+	return b.writeSelectorAnswer(output, query)
+}
+
+// writeSelectorAnswer panics if the file is damaged.
+func (b *ServedBucket) writeSelectorAnswer(output io.Writer, query []byte) (err error) {
+	if len(query)%queryWordBytes != 0 {
+		return fmt.Errorf("the query has %d bytes, expected a multiple of %d", len(query), queryWordBytes)
+	}
 	buffer := buffers.get(2 * blockSizeBytes)
 	defer buffers.put(buffer)
 	block := buffer[:0]

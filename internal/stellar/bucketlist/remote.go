@@ -18,18 +18,24 @@ type RemoteParts interface {
 	Query(query []byte, isMiss bool) (answers [][]byte, err error)
 }
 
-// residentTypes is the entry types that a shallow list fetches whole. Any transaction
+// residentTypes is the entry types that a shallow list fetches whole for execution. Any transaction
 // that trades may read any offer or pool, and both are a small part of the state.
 const residentTypes = 1<<xdr.LedgerEntryTypeOffer | 1<<xdr.LedgerEntryTypeLiquidityPool
 
-func isResident(prefix uint64) bool { return residentTypes&(1<<(prefix>>tagFieldBits)) != 0 }
+func (r *remoteState) isResident(prefix uint64) bool {
+	return r.hasResidents && residentTypes&(1<<(prefix>>tagFieldBits)) != 0
+}
 
 // remoteState reads the entries of immutable remote buckets, and caches them. It is safe for concurrent use.
 type remoteState struct {
 	parts RemoteParts
 	// resident holds the entries of residentTypes. Each list has a reference to it.
 	resident      *bucket
+	hasResidents  bool
 	maxCacheBytes int
+	// lastLedger is the newest ledger whose changes the parts have.
+	lastLedger chain.Sequence
+	keys       keyCache
 
 	mutex sync.Mutex
 	// Once current has half of maxCacheBytes, it replaces previous. An answer that is prefetched again moves to current.
@@ -38,18 +44,24 @@ type remoteState struct {
 
 func openRemoteState(directory *Directory, checkpoint chain.Sequence, options *DeepOptions) (*remoteState, error) {
 	parts, err := options.Source.OpenParts(checkpoint)
-	var answers [][]byte
-	if err == nil {
-		answers, err = parts.Query(encodeQuery(residentTypes, nil), false)
-	}
 	if err != nil {
 		return nil, wrapDeepError(err)
 	}
-	resident, err := mergeResident(directory, answers, options.MaxCacheBytes)
+	remote := &remoteState{
+		parts: parts, hasResidents: !options.SkipsResidents, maxCacheBytes: options.MaxCacheBytes,
+		lastLedger: GetMergeVersionLedger(checkpoint, options.FirstLevel), keys: keyCache{parts: parts, maxBytes: options.MaxCacheBytes},
+	}
+	if options.SkipsResidents {
+		return remote, nil
+	}
+	answers, err := parts.Query(encodeQuery(residentTypes, nil), false)
 	if err != nil {
+		return nil, wrapDeepError(err)
+	}
+	if remote.resident, err = mergeResident(directory, answers, options.MaxCacheBytes); err != nil {
 		return nil, err
 	}
-	return &remoteState{parts: parts, resident: resident, maxCacheBytes: options.MaxCacheBytes}, nil
+	return remote, nil
 }
 
 // findCached returns the records of a selector, or of its whole prefix.
@@ -70,7 +82,7 @@ func (r *remoteState) findCached(asked selector) (records []byte, isKnown bool) 
 func (r *remoteState) warmAnswers(lookups []warmLookup) {
 	selectors := make([]selector, 0, warmBatchSize)
 	for index := range lookups {
-		if !isResident(lookups[index].tag.getPrefix()) {
+		if !r.isResident(lookups[index].tag.getPrefix()) {
 			selectors = append(selectors, selector(lookups[index].tag))
 		}
 	}
@@ -95,8 +107,11 @@ func (r *remoteState) getRecords(asked selector) ([]byte, error) {
 
 // findRecord returns the record of target, or nil.
 func (r *remoteState) findRecord(target *probe) (record, error) {
-	if isResident(target.tag.getPrefix()) {
+	if r.isResident(target.tag.getPrefix()) {
 		return r.resident.findRecord(target), nil
+	}
+	if needsKeyQuery(target.key.entryType) {
+		return r.keys.findRecord(target.key)
 	}
 	records, err := r.getRecords(selector(target.tag))
 	return findAmongRecords(records, target.key), err
@@ -125,7 +140,7 @@ func findAmongRecords(records []byte, target key) (found record) {
 // openRange returns a bucket with at least the entries whose prefixes are in [low, high), which the caller releases.
 func (r *remoteState) openRange(low, high uint64) (*bucket, error) {
 	switch {
-	case isResident(low):
+	case r.isResident(low):
 		return r.resident.retain(), nil
 	case high > low+1:
 		return nil, wrapDeepError(fmt.Errorf("all entries of type %d are needed", low>>tagFieldBits))

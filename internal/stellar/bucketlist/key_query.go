@@ -1,0 +1,171 @@
+package bucketlist
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"ledgersync/internal/stellar/archive"
+)
+
+// Two more kinds of query have one of these values as their first word. All numbers are little-endian.
+const (
+	// keyQuery is followed by LedgerKeys, each after its 32-bit size. The answer has, for each key with a record,
+	// the key's 32-bit index, the record's 64-bit offset and the record. A selector cannot name contract data,
+	// because the entries of one contract, which may be millions, have only 15 bits of their tags to tell them apart.
+	keyQuery = 1 << 62
+	// layoutQuery is followed by the 64-bit index of a block of layoutBlockBytes. The answer has the bucket's version, its size and the
+	// offset of the first record that starts in or after the block, of 64 bits each. Then it has the size of each record that starts in
+	// the block, as a uvarint in units of 4 bytes.
+	layoutQuery = 1 << 63
+
+	locatedHeaderBytes = 4 + 8
+	layoutHeaderBytes  = 3 * queryWordBytes
+	// maxKeyQueryBytes divides long lists of keys, since a store bounds the size of a query.
+	maxKeyQueryBytes = 4 << 20
+)
+
+// layoutBlockBytes is what the public network's eviction scan reads in 64 to 320 ledgers. Tests reduce it.
+var layoutBlockBytes int64 = 32 << 20
+
+// locatedRecord is a record and its offset in its bucket. The zero value stands for an absent one.
+type locatedRecord struct {
+	record
+	offset int64
+}
+
+// locateRecord is findRecord with the offset.
+func (b *bucket) locateRecord(target key) locatedRecord {
+	if b != nil && b.lookupView != nil {
+		b = b.lookupView
+	}
+	found := b.findRecord(new(newProbe(target, target.computeTag())))
+	if found == nil {
+		return locatedRecord{}
+	}
+	return locatedRecord{found, int64(cap(b.data) - cap(found))} // found is a slice of b.data.
+}
+
+// writeKeyAnswer panics if the file is damaged.
+func (b *ServedBucket) writeKeyAnswer(output io.Writer, keys []byte) error {
+	var block []byte
+	for index := uint32(0); len(keys) > 0; index++ {
+		if len(keys) < 4 || int64(binary.LittleEndian.Uint32(keys)) > int64(len(keys)-4) {
+			return fmt.Errorf("key %d of the query is truncated", index)
+		}
+		end := 4 + int(binary.LittleEndian.Uint32(keys))
+		target, err := parseKey(keys[4:end])
+		if err != nil {
+			return fmt.Errorf("key %d of the query: %w", index, err)
+		}
+		keys = keys[end:]
+		if found := b.locateRecord(target); found.record != nil {
+			block = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(block, index), uint64(found.offset))
+			block = append(appendRecordHeader(block, found.getKind(), len(found.getPayload())), found.getPayload()...)
+		}
+		if len(block) >= blockSizeBytes {
+			if _, err := output.Write(block); err != nil {
+				return err
+			}
+			block = block[:0]
+		}
+	}
+	_, err := output.Write(block)
+	return err
+}
+
+// queryKeys returns the newest record of each of keys, which are well-formed, among parts.
+func queryKeys(parts RemoteParts, keys []string, isMiss bool) ([]locatedRecord, error) {
+	found := make([]locatedRecord, len(keys))
+	for start, end := 0, 0; start < len(keys); start = end {
+		query := binary.LittleEndian.AppendUint64(nil, keyQuery)
+		for ; end < len(keys) && len(query) < maxKeyQueryBytes; end++ {
+			query = append(binary.LittleEndian.AppendUint32(query, uint32(len(keys[end]))), keys[end]...)
+		}
+		answers, err := parts.Query(query, isMiss)
+		for index := 0; index < len(answers) && err == nil; index++ {
+			err = addLocatedRecords(found[start:end], answers[index])
+		}
+		if err != nil {
+			return nil, wrapDeepError(err)
+		}
+	}
+	return found, nil
+}
+
+// addLocatedRecords sets the elements of found that are absent and that answer has.
+func addLocatedRecords(found []locatedRecord, answer []byte) error {
+	for len(answer) > 0 {
+		current, err := readRecord(answer[min(locatedHeaderBytes, len(answer)):])
+		if err != nil || len(current) < recordHeaderSizeBytes || int64(binary.LittleEndian.Uint32(answer)) >= int64(len(found)) {
+			return fmt.Errorf("the answer ends with %d bytes that are no record of the %d keys", len(answer), len(found))
+		}
+		if target := &found[binary.LittleEndian.Uint32(answer)]; target.record == nil {
+			// The copy keeps the older versions in the answers out of the cache.
+			*target = locatedRecord{append(record(nil), current...), int64(binary.LittleEndian.Uint64(answer[4:]))}
+		}
+		answer = answer[locatedHeaderBytes+len(current):]
+	}
+	return nil
+}
+
+// writeLayoutAnswer panics if the file is damaged: each size is that of both the index and the record mark.
+func (b *ServedBucket) writeLayoutAnswer(output io.Writer, arguments []byte) error {
+	if len(arguments) != queryWordBytes {
+		return fmt.Errorf("the layout query has %d bytes of arguments, expected %d", len(arguments), queryWordBytes)
+	}
+	start := int64(min(binary.LittleEndian.Uint64(arguments), archive.MaxBucketBytes)) * layoutBlockBytes
+	first, end := b.findSlot(start), b.findSlot(start+layoutBlockBytes)
+	answer := binary.LittleEndian.AppendUint64(make([]byte, 0, layoutHeaderBytes+end-first), uint64(b.version))
+	answer = binary.LittleEndian.AppendUint64(answer, uint64(len(b.data)))
+	answer = binary.LittleEndian.AppendUint64(answer, uint64(b.slots[first].getOffset()))
+	if b.getRecordCount() > 0 {
+		b.getCheckedRecord(max(first-1, 0))
+	}
+	for index := first; index < end; index++ {
+		indexed := b.getRecord(index)
+		if marked, err := readRecord(indexed); err != nil || len(marked) != len(indexed) {
+			panic(fmt.Errorf("record %d of bucket %s does not match its slot", index, b.hash))
+		}
+		answer = binary.AppendUvarint(answer, uint64(len(indexed)/4))
+	}
+	_, err := output.Write(answer)
+	return err
+}
+
+// bucketLayout is the answer to a layoutQuery.
+type bucketLayout struct {
+	version    uint32
+	sizeBytes  int64
+	blockIndex int64
+	// boundaries holds, in units of 4 bytes from the start of the block, the offset of each record
+	// that starts in it, and then the next boundary. It has only one element, 0, after the end of the bucket.
+	boundaries []uint32
+}
+
+func queryLayout(parts RemoteParts, blockIndex int64) (*bucketLayout, error) {
+	answers, err := parts.Query(encodeQuery(layoutQuery, []selector{selector(blockIndex)}), false)
+	if err != nil {
+		return nil, wrapDeepError(err)
+	}
+	answer := answers[0]
+	if len(answer) < layoutHeaderBytes {
+		return nil, wrapDeepError(fmt.Errorf("the layout has %d bytes, expected at least %d", len(answer), layoutHeaderBytes))
+	}
+	layout := &bucketLayout{
+		version: uint32(binary.LittleEndian.Uint64(answer)), sizeBytes: int64(binary.LittleEndian.Uint64(answer[8:])), blockIndex: blockIndex,
+	}
+	boundary := uint32(max(int64(binary.LittleEndian.Uint64(answer[16:]))-blockIndex*layoutBlockBytes, 0) / 4)
+	layout.boundaries = append(make([]uint32, 0, len(answer)), boundary)
+	for sizes := answer[layoutHeaderBytes:]; len(sizes) > 0; {
+		size, count := binary.Uvarint(sizes)
+		if count <= 0 {
+			return nil, wrapDeepError(errors.New("the layout has a malformed record size"))
+		}
+		boundary += uint32(size)
+		layout.boundaries = append(layout.boundaries, boundary)
+		sizes = sizes[count:]
+	}
+	return layout, nil
+}

@@ -1,0 +1,143 @@
+package bucketlist
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// The buckets of the tests then have several blocks.
+func init() { layoutBlockBytes = 1024 }
+
+// requireEqualScan compares everything that eviction reads of one deep bucket.
+func requireEqualScan(t *testing.T, random *rand.Rand, keys [][]byte, whole, shallow *List) {
+	id := listBucketIDs()[2*shallow.deep.FirstLevel-1+random.IntN(4)%(2*(LevelCount-shallow.deep.FirstLevel)+1)]
+	expectedVersion, expectedBytes, _ := whole.DescribeBucket(id)
+	actualVersion, actualBytes, err := shallow.DescribeBucket(id)
+	if err != nil || actualVersion != expectedVersion || actualBytes != expectedBytes {
+		t.Fatalf("ledger %d: %+v: expected version %d and %d bytes, actual %d and %d, %v",
+			whole.Ledger(), id, expectedVersion, expectedBytes, actualVersion, actualBytes, err)
+	}
+	for offset := int64(0); offset < expectedBytes; {
+		minBytes := 1 + random.Int64N(1<<random.IntN(12))
+		expected, err := whole.SkipRecords(id, offset, minBytes)
+		requireNoError(t, err)
+		if actual, err := shallow.SkipRecords(id, offset, minBytes); err != nil || actual != expected {
+			t.Fatalf("ledger %d: %d bytes from %d of %+v: expected %d, actual %d, %v", whole.Ledger(), minBytes, offset, id, expected, actual, err)
+		}
+		if _, err := shallow.SkipRecords(id, expected-4, 1); err == nil {
+			t.Fatalf("ledger %d: offset %d within a record of %+v is accepted", whole.Ledger(), expected-4, id)
+		}
+		offset = expected
+	}
+	var asked []string
+	for _, index := range random.Perm(len(keys))[:len(keys)/2] {
+		asked = append(asked, string(keys[index]))
+	}
+	shallow.NewPrefetch(false).AddEvictedKey(keys[random.IntN(len(keys))], whole.Ledger()+1)
+	expected, err := whole.LocateEntries(id, asked)
+	requireNoError(t, err)
+	if actual, err := shallow.LocateEntries(id, asked); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("ledger %d: entries of %+v: expected %x, actual %x, %v", whole.Ledger(), id, expected, actual, err)
+	}
+}
+
+func TestShallowListSumsTheSizesOfAllBuckets(t *testing.T) {
+	h := newDeepHistory(t, 1, 8191, 2, 100)
+	whole, err := Restore(t.Context(), nil, h.last, *h.levels[h.last], h.fetchBucket)
+	requireNoError(t, err)
+	defer whole.Close()
+	shallow, _ := h.restoreShallow(t, nil, h.last, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 1 << 20})
+	expected := whole.SumLocalBucketSizes()
+	if actual, err := shallow.SumBucketSizes(); err != nil || actual != expected || shallow.SumLocalBucketSizes() >= expected {
+		t.Errorf("expected %d bytes, actual %d of which %d are local, %v", expected, actual, shallow.SumLocalBucketSizes(), err)
+	}
+}
+
+func TestFailedQueryIsNeverAnEmptyBucket(t *testing.T) {
+	h := newDeepHistory(t, 1, 8191, 2, 100)
+	list, source := h.restoreShallow(t, nil, h.last, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 1 << 20})
+	source.queryErr = errors.New("the store is away")
+	id, absentKey := BucketID{Level: MinDeepLevel}, getEntryKey(t, newEntryEncoder(newContractData(1<<30))(0))
+	_, _, getErr := list.Get(nil, absentKey)
+	_, _, describeErr := list.DescribeBucket(id)
+	_, sumErr := list.SumBucketSizes()
+	_, skipErr := list.SkipRecords(id, 0, 1)
+	_, locateErr := list.LocateEntries(id, []string{string(absentKey)})
+	for index, err := range []error{getErr, describeErr, sumErr, skipErr, locateErr} {
+		if !errors.Is(err, ErrDeepUnavailable) {
+			t.Errorf("call %d: expected ErrDeepUnavailable, actual %v", index, err)
+		}
+	}
+}
+
+func TestForecastDescribesLaterDeepBuckets(t *testing.T) {
+	h := newDeepHistory(t, 1, 8191, 2, 100)
+	list, _ := h.restoreShallow(t, nil, 4095, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 1 << 20})
+	forecast := list.NewScanForecast()
+	for checkpoint := chain.Sequence(4095); checkpoint <= h.last; checkpoint += chain.CheckpointLedgers {
+		for _, id := range listBucketIDs()[2*MinDeepLevel:] {
+			position := Position{checkpoint, id}
+			expected := len(h.contents[h.getHash(position)])
+			if _, actual, err := forecast.DescribeBucket(position); err != nil || int(actual) != expected {
+				t.Fatalf("size of %+v: expected %d, actual %d, %v", position, expected, actual, err)
+			}
+		}
+	}
+}
+
+func TestKeyAndLayoutQueriesOfAFileWithAFlippedBitGiveNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	var changes []Change
+	var keys []string
+	for number := range 60 {
+		entry := newEntryEncoder(newContractData(number))(1)
+		if keys = append(keys, string(getEntryKey(t, entry))); number%3 == 0 {
+			changes = append(changes, Change{Kind: Live, Data: entry})
+		} else if number%3 == 1 {
+			changes = append(changes, Change{Kind: Dead, Data: getEntryKey(t, entry)})
+		}
+	}
+	served, _ := openServedBucket(t, changes)
+	parts := &fakeParts{source: &fakeDeepSource{}, buckets: []*ServedBucket{served}}
+	queries := []func() (any, error){func() (any, error) {
+		found, err := queryKeys(parts, keys, false)
+		for _, located := range slices.DeleteFunc(slices.Clone(found), func(located locatedRecord) bool { return located.record == nil }) {
+			located.record[recordHeaderSizeBytes-1] &^= byte(Init) // No checksum covers that bit, and a list reads both kinds alike.
+		}
+		return found, err
+	}}
+	for blockIndex := range served.SizeBytes()/layoutBlockBytes + 1 {
+		queries = append(queries, func() (any, error) { return queryLayout(parts, blockIndex) })
+	}
+	var answers []any
+	for _, query := range queries {
+		answer, err := query()
+		requireNoError(t, err)
+		answers = append(answers, answer)
+	}
+	file, err := os.OpenFile(served.file.getPath(), os.O_RDWR, 0)
+	requireNoError(t, err)
+	defer file.Close()
+	intact, err := os.ReadFile(file.Name())
+	requireNoError(t, err)
+	for _, region := range (&servedFixture{served: served}).listRegions() {
+		for bit := 8 * region[0]; bit < 8*region[1]; bit += 7 {
+			_, err := file.WriteAt([]byte{intact[bit/8] ^ 1<<(bit%8)}, int64(bit/8))
+			requireNoError(t, err)
+			for index, query := range queries {
+				if actual, err := query(); !errors.Is(err, ErrDamaged) && !reflect.DeepEqual(actual, answers[index]) {
+					t.Fatalf("bit %d of byte %d: query %d: expected ErrDamaged or %v, actual %v, %v", bit%8, bit/8, index, answers[index], actual, err)
+				}
+			}
+			_, err = file.WriteAt(bytes.Clone(intact[bit/8:][:1]), int64(bit/8))
+			requireNoError(t, err)
+		}
+	}
+}
