@@ -64,6 +64,12 @@ var patches = []patch{
 	{"runtime/mcleanup.go", "if debug.sbrk != 0 {", "if true {", 1},
 	prepend("runtime/mheap.go", "\treturn unsafe.Pointer(getOrAddWeakHandle(p))", "weakReferents = &weakReferent{p, weakReferents}"),
 
+	// Cost: a run is short and starts many goroutines, so their stacks start large and never shrink.
+	{"runtime/stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10", 1},
+	follow("runtime/stack.go", "func gcComputeStartingStackSize() {", "return"),
+	{"runtime/proc.go", "newg = malg(stackMin)", "newg = malg(int32(startingStackSize) - stackSystem)", 1},
+	follow("runtime/stack.go", "func shrinkstack(gp *g) {", "return"),
+
 	// The machine.
 	follow("runtime/debug.go", "func NumCPU() int {", "return 1"),
 	follow("syscall/syscall_linux.go", "func RawSyscall6(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err Errno) {",
