@@ -10,9 +10,18 @@ import (
 
 // GetModuleDirectory returns the root directory of the source tree.
 func GetModuleDirectory() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..")
+	if _, file, _, _ := runtime.Caller(0); filepath.IsAbs(file) {
+		return filepath.Join(filepath.Dir(file), "..", "..")
+	}
+	// With -trimpath, only the initial directory of the test leads to the source.
+	for directory := initialDirectory; ; directory = filepath.Dir(directory) {
+		if _, err := os.Stat(filepath.Join(directory, "go.mod")); err == nil || directory == filepath.Dir(directory) {
+			return directory
+		}
+	}
 }
+
+var initialDirectory, _ = os.Getwd()
 
 // GetReferenceDirectory returns the directory of real Stellar test data:
 // $LEDGERSYNC_REFERENCE_DATA, or shared/reference-data beside the source tree.

@@ -15,10 +15,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"ledgersync/internal/sim/campaign"
-	"ledgersync/internal/sim/replayable"
 	"ledgersync/internal/sim/runner"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil/replayable"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"ledgersync/internal/platform/dial"
 	"ledgersync/internal/platform/memnet"
 	"ledgersync/internal/sim/mirrorserver"
-	"ledgersync/internal/sim/replayable"
 	"ledgersync/internal/sim/runner"
+	"ledgersync/internal/testutil/replayable"
 )
 
 const (

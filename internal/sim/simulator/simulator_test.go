@@ -1,14 +1,17 @@
 package simulator
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -37,6 +40,9 @@ var (
 
 // TestCampaign runs each scenario in a child process, so that a panic or a hang fails only that one.
 func TestCampaign(t *testing.T) {
+	// An interrupted campaign still removes its chains.
+	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
 	options := campaign.Options{
 		Scenarios: collectScenarios(t), Directory: *output, Parallelism: *parallelism, Output: os.Stdout,
 		ReportsOnlyFailures: *output == "", NewCommand: newScenarioCommand(t, getCacheDirectory(t)), IsTolerated: isTolerated,
@@ -44,7 +50,7 @@ func TestCampaign(t *testing.T) {
 	if options.Directory == "" {
 		options.Directory = makeOutputDirectory(t)
 	}
-	results, err := campaign.Run(t.Context(), options)
+	results, err := campaign.Run(ctx, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +61,7 @@ func TestCampaign(t *testing.T) {
 			strings.Join(failedNames, ", "), err, options.Directory)
 	}
 	if *replayInterval > 0 {
-		checkReplays(t, options, results)
+		checkReplays(ctx, t, options, results)
 	}
 }
 
@@ -84,7 +90,7 @@ func hashResults(results []campaign.Result) uint64 {
 }
 
 // checkReplays runs some scenarios again: in another directory, with a full cache, other collections and the debug log.
-func checkReplays(t *testing.T, options campaign.Options, results []campaign.Result) {
+func checkReplays(ctx context.Context, t *testing.T, options campaign.Options, results []campaign.Result) {
 	scenarios := options.Scenarios
 	var expected []campaign.Result
 	options.Scenarios = nil
@@ -95,7 +101,7 @@ func checkReplays(t *testing.T, options campaign.Options, results []campaign.Res
 	options.Directory = t.TempDir()
 	options.Output = io.Discard
 	options.NewCommand = newScenarioCommand(t, getCacheDirectory(t), "GOGC=70", "LEDGERSYNC_LOG_LEVEL=debug")
-	replays, err := campaign.Run(t.Context(), options)
+	replays, err := campaign.Run(ctx, options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -37,6 +37,13 @@ func Open(t *testing.T, url string) *Page {
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 	})
+	// Chromium leaves a directory behind when it is killed. That holds a socket, for which the path of t.TempDir is too long.
+	temporaryDirectory, err := os.MkdirTemp("", "chromium")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(temporaryDirectory) })
+	options = append(options, chromedp.Env("TMPDIR="+temporaryDirectory))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium does not start as root otherwise
 	}

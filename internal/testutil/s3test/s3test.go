@@ -82,6 +82,7 @@ func startOnNewPorts(t testing.TB) *Server {
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
+	hasLostPort := false
 	exited := make(chan struct{})
 	go func() {
 		_ = command.Wait()
@@ -90,12 +91,14 @@ func startOnNewPorts(t testing.TB) *Server {
 	t.Cleanup(func() {
 		cancel()
 		<-exited
+		if !hasLostPort { // Otherwise a socket may be that of another server.
+			removeSockets(listeners)
+		}
 	})
 	client := s3.New(s3.Options{
 		BaseEndpoint: &server.Endpoint, UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(AccessKey, SecretKey, ""),
 	})
-	hasLostPort := false
 	for _, bucket := range []string{PrivateBucket, PublicBucket} {
 		testutil.WaitUntil(t, "the bucket "+bucket, func() bool {
 			select {
@@ -114,6 +117,16 @@ func startOnNewPorts(t testing.TB) *Server {
 		return nil
 	}
 	return &server
+}
+
+// removeSockets removes the Unix sockets that SeaweedFS has created for the ports of listeners, whatever TMPDIR is.
+func removeSockets(listeners []net.Listener) {
+	for _, listener := range listeners {
+		paths, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-grpc-%d.sock", listener.Addr().(*net.TCPAddr).Port))
+		for _, path := range paths {
+			_ = os.Remove(path)
+		}
+	}
 }
 
 // GetURL returns the URL of a prefix, with the server as its endpoint.
