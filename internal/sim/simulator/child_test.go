@@ -17,8 +17,8 @@ import (
 	"ledgersync/internal/sim/campaign"
 	"ledgersync/internal/sim/runner"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/sim/simulator/replayable"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/testutil/replayable"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"ledgersync/internal/platform/memnet"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/runner"
-	"ledgersync/internal/testutil/replayable"
+	"ledgersync/internal/sim/simulator/replayable"
 )
 
 const (

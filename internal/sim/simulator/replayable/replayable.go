@@ -109,7 +109,7 @@ func applyPatches(sourceDirectory string) (map[string]string, error) {
 		}
 		if count := strings.Count(contents[p.path], p.original); count != p.count {
 			return nil, fmt.Errorf("%s of %s has %q %d times, expected %d; set GOTOOLCHAIN to the version in go.mod, "+
-				"or adapt internal/testutil/replayable/patches.go", p.path, runtime.Version(), p.original, count, p.count)
+				"or adapt internal/sim/simulator/replayable/patches.go", p.path, runtime.Version(), p.original, count, p.count)
 		}
 		contents[p.path] = strings.ReplaceAll(contents[p.path], p.original, p.replacement)
 	}
