@@ -276,17 +276,17 @@ func (s *Scheduler) assignOrphans(now time.Time, runs []run) {
 		if !now.After(orphan.until) {
 			return false
 		}
-		for runIndex, waiting := range runs {
-			if waiting.first > orphan.last || waiting.last < orphan.first {
+		for runIndex := 0; runIndex < len(runs); {
+			if runs[runIndex].first > orphan.last || runs[runIndex].last < orphan.first {
+				runIndex++
 				continue
 			}
 			w := s.findLeastBusyWorker(now)
 			if w == nil {
 				return false
 			}
-			s.startChunk(now, w, waiting)
+			s.startChunk(now, w, runs[runIndex])
 			runs = slices.Delete(runs, runIndex, runIndex+1)
-			break
 		}
 		return true
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -13,6 +14,9 @@ import (
 // followerCount is the number of equal followers once history is committed. Both upload every
 // ledger, so the loss of one costs no time. See journal/scheduler.md.
 const followerCount = 2
+
+// deepChangeLeadLedgers is how long before a change of the deep levels a whole follower starts to load. That is ten minutes.
+const deepChangeLeadLedgers = 2 * chain.CheckpointLedgers
 
 // assignFollowers keeps followerCount current followers. One that is stalled or
 // falls behind does not count, so it is copied, and the ranges ahead of it are offered as chunks.
@@ -28,8 +32,8 @@ func (s *Scheduler) assignFollowers(now time.Time) {
 	index := s.chooseFollowStart()
 	if len(current) == 0 {
 		s.followStart = index
-	} else if len(current) == followerCount || current[0].Loading || s.firstNeeded < s.size.Index(s.tip) {
-		return // a second follower never delays a sync
+	} else if len(current) == followerCount || current[0].Loading || !s.needsSecondFollower(current[0]) {
+		return
 	}
 	if len(current)+overdueCount > 0 && now.Before(s.followRetryTime) {
 		return
@@ -51,6 +55,14 @@ func (s *Scheduler) assignFollowers(now time.Time) {
 		l.startsAtTip = index >= s.size.Index(s.tip)-1
 		l.stallTimeout <<= overdueCount // if the stores are at fault, every copy stalls
 	}
+}
+
+// needsSecondFollower is false during a sync, which it would delay, unless first would soon have to stop and load a whole snapshot.
+func (s *Scheduler) needsSecondFollower(first *lease) bool {
+	if s.firstNeeded >= s.size.Index(s.tip) {
+		return true
+	}
+	return first.IsShallow && s.tip+deepChangeLeadLedgers >= bucketlist.GetNextDeepChange(first.Range.First-1, s.config.RemoteLevel)
 }
 
 // reviseFollowers cancels the followers that are not needed. It returns the

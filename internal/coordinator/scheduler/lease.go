@@ -216,10 +216,15 @@ func (s *Scheduler) isReported(h hold) bool {
 func (s *Scheduler) reviseLeases(now time.Time) {
 	stop := s.getStopIndex()
 	leases := slices.SortedFunc(s.iterateLeases(protocol.LeaseReplay), func(a, b *lease) int {
-		return cmp.Or(cmp.Compare(b.Replayed, a.Replayed), b.startTime.Compare(a.startTime))
+		return cmp.Compare(b.Replayed, a.Replayed)
 	})
 	nextIndex := stop + 1 // aligned range of the nearest active lease ahead
-	for _, l := range leases {
+	// An equal lease displaces none. Beside a source that answers after stallTimeout, each copy would otherwise cancel the one before it.
+	equalIndex := nextIndex
+	for position, l := range leases {
+		if position > 0 && l.Replayed < leases[position-1].Replayed {
+			nextIndex = equalIndex
+		}
 		current, last := s.size.Index(l.Replayed+1), s.size.Index(l.Range.Last)
 		stalled := l.isStalled(now)
 		if l.Replayed >= l.Range.Last {
@@ -243,7 +248,7 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 			s.shortenLease(l, s.size.Range(max(newLast, current)).Last)
 		}
 		if !stalled && newLast >= current && (!l.isRetry || !l.Loading) { // A retry that is still loading displaces no other lease.
-			nextIndex = current
+			equalIndex = current
 		}
 	}
 }

@@ -213,10 +213,14 @@ func (s *Scheduler) SetCloneInput(input CloneInput) { s.cloneInput = input }
 // Schedule returns the actions that the events so far and the time call for.
 // Call it after events, and about ten times a second without any.
 func (s *Scheduler) Schedule(now time.Time) []Action {
+	s.growSegments(s.size.Index(max(s.config.Anchors.GetHighest(), s.tip)))
 	if s.startTime.IsZero() {
 		s.startTime = now
+		if slices.ContainsFunc(s.workers, func(w *worker) bool { return w.countChunks() > 0 }) {
+			// The earlier leader had leased every range, so a waiting one is that of a worker which has not returned.
+			s.orphans = append(s.orphans, hold{last: len(s.segments)})
+		}
 	}
-	s.growSegments(s.size.Index(max(s.config.Anchors.GetHighest(), s.tip)))
 	for s.firstNeeded < len(s.segments) && s.segments[s.firstNeeded].full {
 		s.firstNeeded++
 	}

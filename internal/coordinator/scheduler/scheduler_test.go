@@ -74,6 +74,23 @@ func TestKilledWorkersRangeRunsAgainWithoutAnIdleWorker(t *testing.T) {
 	}
 }
 
+func TestNewLeaderRunsTheRangesOfWorkersThatDiedWithTheOldOne(t *testing.T) {
+	h := newHarness(9_000_063, 9)
+	h.runFor(10*time.Second, 0)
+	lostEnds := map[string]chain.Sequence{}
+	for _, name := range []string{"worker-01", "worker-04", "worker-07"} {
+		lostEnds[name] = h.workers[name].leases[0].Range.Last
+		h.killWorker(name)
+	}
+	h.failOver()
+	h.runFor(time.Second, 0)
+	for name, last := range lostEnds {
+		if !h.isReplaying(last, name) {
+			t.Errorf("expected a lease of ledger %d, which %s had, actual %+v", last, name, h.ListWorkers())
+		}
+	}
+}
+
 func TestStalledLeaseIsCopiedAndCancelled(t *testing.T) {
 	h := newHarness(100_000, 4)
 	h.runUntil(time.Second, h.isSynced)

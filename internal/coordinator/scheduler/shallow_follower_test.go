@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -73,5 +75,22 @@ func TestShallowFollowerIsReplacedOnceAWholeOneHasCaughtUp(t *testing.T) {
 				t.Fatalf("expected lease %d and another whole follower, actual %+v", whole.ID, h.ListWorkers())
 			}
 		})
+	}
+}
+
+func TestWholeFollowerStartsDuringASyncOnlyBeforeAChangeOfTheDeepLevels(t *testing.T) {
+	change := bucketlist.GetNextDeepChange(5_000_000, 7)
+	for distance, expected := range map[chain.Sequence]bool{100: true, 1000: false} {
+		h := newHarness(change-distance, 4)
+		h.remoteLevel = 7
+		h.failOver()
+		h.SetTip(h.target)
+		h.runFor(time.Minute, 0)
+		leases := h.listFollowLeases()
+		hasWhole := slices.ContainsFunc(leases, func(l *fakeLease) bool { return !l.mayBeShallow })
+		if h.isSynced() || hasWhole != expected {
+			t.Errorf("%d ledgers before the change: expected a whole follower=%t during the sync, actual %+v",
+				distance, expected, h.ListWorkers())
+		}
 	}
 }
