@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ledgersync/internal/query"
@@ -37,22 +38,24 @@ func (f observedFile) Read(buffer []byte) (int, error) {
 }
 
 func TestDownloadsAreRefusedWhileOthersHoldTheMemory(t *testing.T) {
-	backend := &largeFileBackend{}
-	handler := query.NewHandler(backend, query.Options{MemoryBytes: 400 << 20, RequestTimeout: 100 * time.Millisecond})
-	downloadFile := func() int {
-		response := httptest.NewRecorder()
-		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/archive/"+archive.GetCheckpointPath(archive.CategoryLedger, 63), nil))
-		return response.Code
-	}
-	// Each download starts the next. The first fills the budget, and the second is the one request beyond it.
-	var statuses []int // innermost first
-	backend.onRead = func() {
-		status := downloadFile()
-		statuses = append(statuses, status)
-	}
-	backend.onRead()
-	backend.onRead = func() {}
-	requireEqual(t, "[503 200 200 200]", fmt.Sprint(append(statuses, downloadFile())))
+	synctest.Test(t, func(t *testing.T) {
+		backend := &largeFileBackend{}
+		handler := query.NewHandler(backend, query.Options{MemoryBytes: 400 << 20, RequestTimeout: 100 * time.Millisecond})
+		downloadFile := func() int {
+			response := httptest.NewRecorder()
+			handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/archive/"+archive.GetCheckpointPath(archive.CategoryLedger, 63), nil))
+			return response.Code
+		}
+		// Each download starts the next. The first fills the budget, and the second is the one request beyond it.
+		var statuses []int // innermost first
+		backend.onRead = func() {
+			status := downloadFile()
+			statuses = append(statuses, status)
+		}
+		backend.onRead()
+		backend.onRead = func() {}
+		requireEqual(t, "[503 200 200 200]", fmt.Sprint(append(statuses, downloadFile())))
+	})
 }
 
 // streamBackend has a bucket that it can only stream, and whose stream fails if err is set.

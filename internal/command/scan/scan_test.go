@@ -3,7 +3,6 @@ package scan_test
 import (
 	"errors"
 	"maps"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,9 +16,10 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/bubble"
 )
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -120,20 +120,21 @@ func TestDamagedArchives(t *testing.T) {
 
 func TestScanSlowsDownAfter429(t *testing.T) {
 	t.Parallel()
-	server, err := mirrorserver.New(mirrorserver.Options{
-		Directories: []string{generatortest.Generate(t, 4095, 1).ArchiveDirectory},
-		Mirror:      scenario.Mirror{LatencyMilliseconds: 5, MaxConcurrentRequests: 6},
+	directory := generatortest.Generate(t, 4095, 1).ArchiveDirectory
+	bubble.Run(t, func(t *bubble.T) {
+		server, err := mirrorserver.New(mirrorserver.Options{
+			Directories: []string{directory},
+			Mirror:      scenario.Mirror{LatencyMilliseconds: 5, MaxConcurrentRequests: 6},
+		})
+		requireNoError(t, err)
+		defer server.Close()
+		report, err := scan.Run(t.Context(), scan.Options{URL: bubble.StartServer(t, server).URL, Timeout: time.Minute})
+		requireNoError(t, err)
+		refusalCount := uint64(server.GetCounters().Faults[mirrorserver.CounterConcurrencyLimit])
+		if !report.IsClean || refusalCount > report.FilesChecked/10 {
+			t.Errorf("expected a clean scan with at most one 429 for ten files, actual %d with %+v", refusalCount, report)
+		}
 	})
-	requireNoError(t, err)
-	defer server.Close()
-	listener := httptest.NewServer(server)
-	defer listener.Close()
-	report, err := scan.Run(t.Context(), scan.Options{URL: listener.URL, Timeout: time.Minute})
-	requireNoError(t, err)
-	refusalCount := uint64(server.GetCounters().Faults[mirrorserver.CounterConcurrencyLimit])
-	if !report.IsClean || refusalCount > report.FilesChecked/10 {
-		t.Errorf("expected a clean scan with at most one 429 for ten files, actual %d with %+v", refusalCount, report)
-	}
 }
 
 func TestDamagedRootStateIsListed(t *testing.T) {

@@ -292,25 +292,27 @@ func TestNetworkWithoutGetNetworkSuppliesMeta(t *testing.T) {
 // A repair searches the sources' copies for the stitched digest, which it cannot find if they alternate within a checkpoint.
 func TestCheckpointComesFromOneSource(t *testing.T) {
 	t.Parallel()
-	var mutex sync.Mutex
-	requestCounts := map[string]int{}
-	serveLake := func() string {
-		files := http.FileServer(http.Dir(writeLake(t, 1, nil)))
-		return startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			if strings.Contains(request.URL.Path, ".xdr.") {
-				mutex.Lock()
-				requestCounts[request.Host]++
-				mutex.Unlock()
-			}
-			files.ServeHTTP(response, request)
-		}))
-	}
-	ledgers := slices.Clone(getLedgers()[63:127])
-	requireNoError(t, openSource(t, nil, serveLake(), serveLake()).GetMeta(t.Context(), ledgers))
-	mutex.Lock()
-	defer mutex.Unlock()
-	const maxHedgedCount = 8 // A hedge may cancel a request before it arrives.
-	if slices.Max(slices.Collect(maps.Values(requestCounts))) < len(ledgers)-maxHedgedCount {
-		t.Errorf("expected one source to be asked for all %d ledgers, actual %v", len(ledgers), requestCounts)
-	}
+	files := http.FileServer(http.Dir(writeUncompressedLake(t)))
+	bubble.Run(t, func(t *bubble.T) {
+		var mutex sync.Mutex
+		requestCounts := map[string]int{}
+		serveLake := func() string {
+			return startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				if strings.Contains(request.URL.Path, ".xdr.") {
+					mutex.Lock()
+					requestCounts[request.Host]++
+					mutex.Unlock()
+				}
+				files.ServeHTTP(response, request)
+			}))
+		}
+		ledgers := slices.Clone(getLedgers()[63:127])
+		requireNoError(t, openSource(t, nil, serveLake(), serveLake()).GetMeta(t.Context(), ledgers))
+		mutex.Lock()
+		defer mutex.Unlock()
+		const maxHedgedCount = 8 // A hedge may cancel a request before it arrives.
+		if slices.Max(slices.Collect(maps.Values(requestCounts))) < len(ledgers)-maxHedgedCount {
+			t.Errorf("expected one source to be asked for all %d ledgers, actual %v", len(ledgers), requestCounts)
+		}
+	})
 }
