@@ -60,9 +60,10 @@ func (c *testCluster) addRoleArguments(arguments ...string) []string {
 }
 
 // startStore starts a store with an empty disk.
-func (c *testCluster) startStore(name string) *commandProcess {
+func (c *testCluster) startStore(name string, flags ...string) *commandProcess {
 	c.t.Helper()
-	store := startCommand(c.t, c.addRoleArguments("store", "--name", name, "--internal-listen", "127.0.0.1:0", "--listen", "127.0.0.1:0")...)
+	arguments := append([]string{"store", "--name", name, "--internal-listen", "127.0.0.1:0", "--listen", "127.0.0.1:0"}, flags...)
+	store := startCommand(c.t, c.addRoleArguments(arguments...)...)
 	if url := store.waitForOutput(c.t, queryMarker); c.client == nil {
 		client, err := nodeclient.New(url, "")
 		requireNoError(c.t, err)

@@ -90,7 +90,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 	err = options.run(ctx, func(ctx context.Context) error {
 		err := coordinator.Run(ctx, coordinator.Options{
 			NodeID: options.nodeID, Name: coordinator.FormatName(options.index), Directory: options.directory,
-			Address: address, Coordinators: options.CoordinatorAddresses,
+			Address: address, Zone: options.zone, Coordinators: options.CoordinatorAddresses,
 			Listener: listener, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: segmentSize, SourceSegmentSize: chain.SegmentSize(node.SegmentLedgers),
 			Replicas: replicaCount, StoreNames: node.StoreNames, Workers: node.Workers,

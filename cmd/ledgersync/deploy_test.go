@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,6 +73,9 @@ func TestKubernetesContainersHaveValidArgumentsProbesAndRequests(t *testing.T) {
 			for _, container := range object.Spec.Template.Spec.Containers {
 				containerCount++
 				requireValidArguments(t, path, container.Args)
+				if !slices.Contains(container.Args, "--zone=$(POD_ZONE)") || !strings.Contains(document, "name: POD_ZONE") {
+					t.Errorf("%s: expected --zone from the variable POD_ZONE, actual %s", path, container.Args)
+				}
 				if arguments := strings.Join(container.Args, " "); strings.Contains(arguments, " --listen=") && !strings.Contains(arguments, " --token-file=") {
 					t.Errorf("%s: expected --token-file beside --listen, actual %s", path, arguments)
 				}

@@ -51,7 +51,7 @@ func TestMonitoringFilesMatchTheMetricsOfACluster(t *testing.T) {
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory)
 	processes := map[string]*commandProcess{
 		"coordinator": cluster.coordinator,
-		"store":       cluster.startStore("store-0"),
+		"store":       cluster.startStore("store-0", "--zone", "a"),
 		"worker":      cluster.startWorker("worker"),
 	}
 	cluster.requireSynced(source)

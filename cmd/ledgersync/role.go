@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"regexp"
+	"strings"
 
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
@@ -18,9 +20,13 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
+// zonePattern is that of a Kubernetes label value. It refuses a variable that a manifest or a unit file has not expanded.
+var zonePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{0,63}$`)
+
 // roleOptions is the flags that the coordinator, store and worker commands share.
 type roleOptions struct {
 	config.Membership
+	zone                              string
 	directory                         string
 	adminAddress, defaultAdminAddress string
 }
@@ -29,6 +35,7 @@ func (o *roleOptions) addFlags(flags *pflag.FlagSet, directoryUsage, defaultAdmi
 	o.AddFlags(flags)
 	o.defaultAdminAddress = defaultAdminAddress
 	flags.StringVar(&o.directory, "data", "", directoryUsage)
+	flags.StringVar(&o.zone, "zone", "", "`name` of the failure domain of this machine, such as its availability zone")
 	flags.StringVar(&o.adminAddress, "admin-listen", "", "`HOST:PORT` of metrics and pprof (default "+defaultAdminAddress+", or a free port if that is in use)")
 	config.MarkPaths(flags, "data")
 }
@@ -41,6 +48,10 @@ func (o *roleOptions) resolve() (*transport.Credentials, error) {
 	}
 	if o.directory == "" {
 		return nil, newUsageError("--data is required; give the directory that this process keeps its files in")
+	}
+	o.zone = strings.TrimSpace(o.zone)
+	if !zonePattern.MatchString(o.zone) {
+		return nil, newUsageError("--zone is %.100q, expected at most 63 letters, digits, dots, hyphens and underscores", o.zone)
 	}
 	return credentials, nil
 }

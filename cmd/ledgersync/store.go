@@ -96,7 +96,7 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	return options.run(ctx, func(ctx context.Context) error {
 		return store.Run(ctx, store.Options{
 			NodeID: options.nodeID, Name: options.name, Directory: options.directory, Listener: listener, Address: options.advertise,
-			Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
+			Zone: options.zone, Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
 			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations, RequestMemoryBytes: queryBytes,
 			ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {

@@ -89,7 +89,7 @@ func runWorker(ctx context.Context, options *workerOptions, wrapEngine func(engi
 	defer lock.Close()
 	return options.run(ctx, func(ctx context.Context) error {
 		return worker.Run(ctx, worker.Options{
-			Name: options.name, Directory: options.directory, BucketDirectory: options.bucketDirectory,
+			Name: options.name, Zone: options.zone, Directory: options.directory, BucketDirectory: options.bucketDirectory,
 			MaxBucketCacheBytes: int64(options.bucketCacheMB) << 20, MemoryBytes: int64(options.memoryMB) << 20,
 			Coordinators: options.CoordinatorAddresses, Credentials: credentials, ExitWhenIdle: options.exitWhenIdle,
 			Registerer: prometheus.DefaultRegisterer, WrapEngine: wrapEngine,

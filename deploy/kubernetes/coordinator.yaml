@@ -40,6 +40,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app.kubernetes.io/name: ledgersync, app.kubernetes.io/component: coordinator}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: ledgersync, app.kubernetes.io/component: coordinator}
       containers:
         - name: coordinator
           image: ledgersync
@@ -50,7 +56,10 @@ spec:
             - --admin-listen=:7710
             - --log-format=json
             - --index=$(POD_INDEX)
+            - --zone=$(POD_ZONE)
           env:
+            - name: POD_ZONE # Kubernetes 1.35 copies this label from the node; without it, the zone is empty
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - name: POD_INDEX # Kubernetes 1.28 or later
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
           ports:

@@ -52,6 +52,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app.kubernetes.io/name: ledgersync, app.kubernetes.io/component: store}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: ledgersync, app.kubernetes.io/component: store}
       containers:
         - name: store
           image: ledgersync
@@ -65,7 +71,10 @@ spec:
             - --advertise=$(POD_NAME).store:7702
             - --listen=:8000
             - --token-file=/etc/ledgersync/token
+            - --zone=$(POD_ZONE)
           env:
+            - name: POD_ZONE # Kubernetes 1.35 copies this label from the node; without it, the zone is empty
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
           ports:

@@ -21,6 +21,12 @@ spec:
         fsGroup: 65532
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: ledgersync, app.kubernetes.io/component: worker}
       containers:
         - name: worker
           image: ledgersync
@@ -32,7 +38,10 @@ spec:
             - --log-format=json
             - --name=$(POD_NAME)
             - --worker-memory-mb=2048
+            - --zone=$(POD_ZONE)
           env:
+            - name: POD_ZONE # Kubernetes 1.35 copies this label from the node; without it, the zone is empty
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
           ports:

@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Segments have had fewer copies than replicas for 30 minutes.
+      - alert: LedgersyncZoneAtRisk
+        expr: max by (zone) (ledgersync_node_survives_zone_loss) == 0 and on () count(count by (zone) (ledgersync_node_survives_zone_loss)) >= 3
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The node would not survive the loss of zone {{ $labels.zone }}.
       - alert: LedgersyncDiskFull
         expr: max by (store) (ledgersync_node_store_disk_full) == 1
         for: 1m

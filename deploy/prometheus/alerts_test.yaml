@@ -19,6 +19,7 @@ tests:
       - {series: 'ledgersync_node_workers{activity="running"}', values: '1x90'}
       - {series: 'ledgersync_node_store_connected{store="a"}', values: '1x90'}
       - {series: 'ledgersync_node_under_replicated_segments', values: '0x90'}
+      - {series: 'ledgersync_node_survives_zone_loss{zone="a"}', values: '0x90'}
       - {series: 'ledgersync_node_store_disk_full{store="a"}', values: '0x90'}
       - {series: 'ledgersync_node_store_free_bytes{store="a"}', values: '9000-1x90'}
       - {series: 'ledgersync_node_mirror_rejected_files_total{mirror="a"}', values: '0+1x90'}
@@ -47,6 +48,9 @@ tests:
       - {series: 'ledgersync_node_workers{activity="running"}', values: '0x90'}
       - {series: 'ledgersync_node_store_connected{store="a"}', values: '0x90'}
       - {series: 'ledgersync_node_under_replicated_segments', values: '1x90'}
+      - {series: 'ledgersync_node_survives_zone_loss{zone="a"}', values: '0x90'}
+      - {series: 'ledgersync_node_survives_zone_loss{zone="b"}', values: '1x90'}
+      - {series: 'ledgersync_node_survives_zone_loss{zone="c"}', values: '1x90'}
       - {series: 'ledgersync_node_store_disk_full{store="a"}', values: '1x90'}
       - {series: 'ledgersync_node_store_free_bytes{store="a"}', values: '9000-90x90'}
       - {series: 'ledgersync_node_mirror_rejected_files_total{mirror="a"}', values: '0+1x90'}
@@ -67,6 +71,7 @@ tests:
           - {labels: '{alertname="LedgersyncNoWorkers"}', value: 1}
           - {labels: '{alertname="LedgersyncStoreDisconnected"}', value: 1}
           - {labels: '{alertname="LedgersyncUnderReplicated"}', value: 1}
+          - {labels: '{alertname="LedgersyncZoneAtRisk"}', value: 1}
           - {labels: '{alertname="LedgersyncDiskFull"}', value: 1}
           - {labels: '{alertname="LedgersyncDiskFilling"}', value: 1}
           - {labels: '{alertname="LedgersyncMirrorFailing"}', value: 1}

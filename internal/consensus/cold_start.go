@@ -115,6 +115,7 @@ func (r *round) isComplete() bool { return r.isChecking && len(r.confirmed) == l
 func (r *round) buildState(instanceID string) *State {
 	newest := findNewest(r.sealed)
 	state := &State{Position: Position{Generation: r.ballot.Generation, Term: firstTerm, Index: 1}, Record: newest.Record}
+	state.ForgottenStores = newest.ForgottenStores
 	record := &state.Record
 	for _, sealed := range r.sealed {
 		other := &sealed.state.Record

@@ -62,6 +62,7 @@ func planConfiguration(state *State, candidates []candidate, leaderID uint64) *S
 	next.Learners = nil
 	next.Record.Stores = slices.Clone(state.Record.Stores)
 	next.Coordinators = slices.Clone(state.Coordinators)
+	next.ForgottenStores = slices.Clone(state.ForgottenStores)
 	hasCoordinator, hasScheduler := false, false
 	for _, c := range candidates {
 		if c.isSilent {
@@ -72,6 +73,8 @@ func planConfiguration(state *State, candidates []candidate, leaderID uint64) *S
 		}
 		if c.Role == RoleStore {
 			next.Record.FindStore(c.Name).Address = c.Address
+			// The entry that admits it names it again, so that no cold start overlooks its disk.
+			next.ForgottenStores = slices.DeleteFunc(next.ForgottenStores, func(name string) bool { return name == c.Name })
 			continue
 		}
 		next.addCoordinator(protocol.Member{Name: c.Name, Address: c.Address})
@@ -110,17 +113,40 @@ func selectVoters(state *State, candidates []candidate, leaderID uint64) []Node 
 	slices.SortFunc(eligible, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.getClass(state), b.getClass(state)), cmp.Compare(getTenure(a), getTenure(b)), a.compare(b.memberKey))
 	})
-	count := smallVoterCount
-	if len(eligible) >= largeVoterCount && eligible[largeVoterCount-1].getClass(state) == classStore {
-		count = largeVoterCount
+	selected := spreadOverZones(state, eligible, largeVoterCount)
+	if len(selected) < largeVoterCount || slices.ContainsFunc(selected, func(c candidate) bool { return c.getClass(state) != classStore }) {
+		selected = spreadOverZones(state, eligible, smallVoterCount)
 	}
 	var voters []Node
-	for index, c := range eligible {
-		if index < count || c.RaftID == leaderID {
+	for _, c := range eligible {
+		if findCandidate(selected, c.RaftID) != nil || c.RaftID == leaderID {
 			voters = append(voters, c.Node)
 		}
 	}
 	return voters
+}
+
+// spreadOverZones returns the first count of ranked. If working candidates are in three zones, it skips those that would give one
+// zone a majority (invariant 12). It then returns fewer than count if too few are left.
+func spreadOverZones(state *State, ranked []candidate, count int) (selected []candidate) {
+	working := slices.DeleteFunc(slices.Clone(ranked), func(c candidate) bool { return c.getClass(state) >= classUnwritable })
+	if len(limitZones(working, 1)) < smallVoterCount {
+		return ranked[:min(count, len(ranked))]
+	}
+	selected = limitZones(working, count/2)
+	return selected[:min(count, len(selected))]
+}
+
+// limitZones returns the first limit candidates of each zone. One without a zone shares none.
+func limitZones(ranked []candidate, limit int) (limited []candidate) {
+	counts := map[string]int{}
+	for _, c := range ranked {
+		counts[c.Zone]++
+		if c.Zone == "" || counts[c.Zone] <= limit {
+			limited = append(limited, c)
+		}
+	}
+	return limited
 }
 
 // listChanges returns the raft changes that turn the nodes of current into those of next.

@@ -29,7 +29,7 @@ const (
 	FailureTimeout = electionTicks * tickInterval
 	// maxFailureTimeout limits that growth.
 	maxFailureTimeout = 8 * FailureTimeout
-	// absenceTimeout is how long the group keeps an absent coordinator among the members that a cold start must hear.
+	// absenceTimeout is how long the group keeps an absent coordinator, or replaced store, among the members that a cold start must hear.
 	// It outlasts an orderly shutdown, after which every coordinator's disk is still a copy of the watermark.
 	absenceTimeout = 24 * FailureTimeout
 )
@@ -50,6 +50,8 @@ type Options struct {
 	Role   Role
 	// Name is unique within Role.
 	Name string
+	// Zone is the --zone of this process, or empty.
+	Zone string
 	// Address is the host:port of the endpoint that serves Member.RegisterHandler.
 	Address string
 	// Coordinators holds the configured addresses of the coordinators.

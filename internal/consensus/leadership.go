@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,8 +19,8 @@ type leadership struct {
 	term uint64
 	// activeTimes holds when each node last answered, or was added.
 	activeTimes map[uint64]time.Time
-	// presentTimes holds when each listed coordinator last had a node.
-	presentTimes map[string]time.Time
+	// presentTimes holds when each member last had a node.
+	presentTimes map[memberKey]time.Time
 	// isIsolated is true while no quorum answers. Raft notices that only at its next timeout.
 	isIsolated bool
 	// progressTime is when the group last applied progressIndex, or had no reason to replace its voters for their disks.
@@ -80,7 +81,7 @@ func (m *machine) reconcile() {
 	}
 	g := m.group
 	if term := g.applied.Position.Term; g.leadership.term != term {
-		g.leadership = leadership{term: term, activeTimes: map[uint64]time.Time{}, presentTimes: map[string]time.Time{}}
+		g.leadership = leadership{term: term, activeTimes: map[uint64]time.Time{}, presentTimes: map[memberKey]time.Time{}}
 	}
 	candidates := m.listCandidates()
 	g.leadership.isIsolated = !g.applied.isQuorum(m.isActive)
@@ -106,7 +107,7 @@ func (m *machine) reconcile() {
 		m.drainGroup()
 		return
 	}
-	m.forgetAbsentCoordinators(next)
+	m.forgetAbsentMembers(next)
 	m.proposeConfiguration(next)
 }
 
@@ -138,7 +139,7 @@ func (m *machine) proposeConfiguration(next *State) {
 	case len(changes) > 0:
 		next.PreviousVoters = g.last.Voters
 		m.proposeChange(&pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes, Context: encodeValue(next)})
-	case hasNewRecord, !slices.Equal(next.Coordinators, g.last.Coordinators):
+	case hasNewRecord, !slices.Equal(next.Coordinators, g.last.Coordinators), !slices.Equal(next.ForgottenStores, g.last.ForgottenStores):
 		_ = g.Propose(encodeValue(next)) // If it is dropped, the next tick repeats it.
 		m.drainGroup()
 	}
@@ -274,20 +275,28 @@ func (m *machine) findSuccessor(next *State, candidates []candidate) *candidate 
 	return nil
 }
 
-// forgetAbsentCoordinators removes those from next that have had no node for absenceTimeout. They cannot hold a later State.
-func (m *machine) forgetAbsentCoordinators(next *State) {
+// forgetAbsentMembers lets cold starts from next proceed without the members that have had no node for absenceTimeout, and so cannot
+// hold a later State. A store must also have been replaced: the stores that hold a segment's copies are often rolled back together.
+func (m *machine) forgetAbsentMembers(next *State) {
 	presentTimes := m.group.leadership.presentTimes
-	for _, node := range slices.Concat(next.Voters, next.Learners) {
-		if node.Role == RoleCoordinator {
-			presentTimes[node.Name] = m.now
-		}
+	nodes := slices.Concat(next.Voters, next.Learners)
+	for _, node := range nodes {
+		presentTimes[node.memberKey] = m.now
 	}
-	for _, coordinator := range next.Coordinators {
-		if _, isObserved := presentTimes[coordinator.Name]; !isObserved {
-			presentTimes[coordinator.Name] = m.now
-		}
+	isAbsent := func(key memberKey) bool {
+		presentTimes[key] = cmp.Or(presentTimes[key], m.now)
+		return m.now.Sub(presentTimes[key]) > absenceTimeout
 	}
 	next.Coordinators = slices.DeleteFunc(next.Coordinators, func(coordinator protocol.Member) bool {
-		return m.now.Sub(presentTimes[coordinator.Name]) > absenceTimeout
+		return isAbsent(memberKey{RoleCoordinator, coordinator.Name})
 	})
+	// Any two cold starts must seal a common store.
+	if !slices.ContainsFunc(nodes, func(node Node) bool { return node.Role == RoleStore && next.admits(node.memberKey) }) {
+		return
+	}
+	for _, store := range next.Record.Stores {
+		if isAbsent(memberKey{RoleStore, store.Name}) && store.IsReplaced && next.mayHoldLaterState(store) {
+			next.ForgottenStores = append(next.ForgottenStores, store.Name)
+		}
+	}
 }

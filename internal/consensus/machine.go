@@ -58,7 +58,7 @@ func (e *OtherNodeError) Error() string {
 
 func newMachine(options Options, now time.Time) *machine {
 	m := &machine{options: options, startTime: now, now: now, quorumTime: now, peers: peerTable{}, timeout: FailureTimeout}
-	m.self.Process = Process{memberKey{options.Role, options.Name}, options.Address, newID()}
+	m.self.Process = Process{memberKey{options.Role, options.Name}, options.Address, newID(), options.Zone}
 	m.disk = disk{stored: &options.State, savedPosition: options.State.Position}
 	m.trigger.roster = roster{storeNames: options.StoreNames, coordinatorAddresses: options.Coordinators}
 	m.replaceIncarnation(ballot{})

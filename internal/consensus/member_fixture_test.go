@@ -28,6 +28,8 @@ type testCluster struct {
 	stores       []string
 	coordinators []string
 	hosts        map[string]*testHost
+	// zones holds the zones of the members that start from now on.
+	zones map[string]string
 }
 
 // testHost is the disk of a member, and its process if one runs.
@@ -102,6 +104,7 @@ func (c *testCluster) startAt(hostName, name string) {
 		NodeID: h.nodeID, Role: RoleStore, Name: name, Address: fmt.Sprint(hostName, ":", testPort), State: h.readDisk(), Save: h.saveState,
 		Credentials: c.credentials.WithDialer(h.process.Dial), Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("host", hostName),
 	}
+	options.Zone = c.zones[name]
 	for _, coordinator := range c.coordinators {
 		options.Coordinators = append(options.Coordinators, fmt.Sprint(coordinator, ":", testPort))
 	}

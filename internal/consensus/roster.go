@@ -56,7 +56,7 @@ func (r *roster) checkLosses(reports []report) error {
 	isGone := func(key memberKey) bool { return r.isLost(key) && slices.Contains(unheard, key) }
 	// Any two cold starts must seal a common member, and only stores are common to all.
 	if !slices.ContainsFunc(r.listStores(newest), func(store protocol.StoreMember) bool {
-		return store.State != protocol.MemberRemoved && !isGone(memberKey{RoleStore, store.Name})
+		return newest.mayHoldLaterState(store) && !isGone(memberKey{RoleStore, store.Name})
 	}) {
 		return errors.New("the last store cannot be removed; start a store with its name on an empty directory instead")
 	}
@@ -96,7 +96,7 @@ func (r *roster) listUnheard(reports []report) []memberKey {
 	newest := findNewest(reports)
 	var keys []memberKey
 	for _, store := range r.listStores(newest) {
-		if store.State != protocol.MemberRemoved {
+		if newest.mayHoldLaterState(store) {
 			keys = append(keys, memberKey{RoleStore, store.Name})
 		}
 	}

@@ -36,7 +36,7 @@ type world struct {
 type budget struct {
 	restarts, rollbacks, rounds, elections uint8
 	watermarks, reconfigurations           uint8
-	additions, removals                    uint8
+	additions, removals, replacements      uint8
 	declarations, destructions             uint8
 }
 
@@ -243,7 +243,8 @@ func (m *model) isNamed(key memberKey, naming entryID) bool {
 	if key.Role == RoleCoordinator {
 		return slices.ContainsFunc(state.Coordinators, func(listed protocol.Member) bool { return listed.Name == key.Name })
 	}
-	return state.Record.IsMember(key.Name) || naming == 0 && slices.Contains(m.storeNames, key.Name)
+	isMember := state.Record.IsMember(key.Name) && !slices.Contains(state.ForgottenStores, key.Name)
+	return isMember || naming == 0 && slices.Contains(m.storeNames, key.Name)
 }
 
 // checkReads returns an error if a group that can confirm a read lacks a committed record.

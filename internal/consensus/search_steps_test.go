@@ -329,6 +329,9 @@ func (s *search) proposeEntries(w world, index, groupIndex int) {
 			propose(func(b *budget) *uint8 { return &b.removals }, "remove members at member", [3]uint64{removed}, func(next *State) bool {
 				return s.removeMembers(next, removed)
 			})
+			propose(func(b *budget) *uint8 { return &b.replacements }, "forget stores at member", [3]uint64{removed}, func(next *State) bool {
+				return s.forgetStores(next, removed)
+			})
 		}
 	}
 	if len(s.entries[last].PreviousVoters) > 0 {
@@ -379,6 +382,21 @@ func (s *search) removeMembers(next *State, removed uint64) bool {
 		}
 	}
 	return slices.ContainsFunc(next.Record.Stores, func(store protocol.StoreMember) bool { return store.State != protocol.MemberRemoved })
+}
+
+// forgetStores forgets stores that have no raft node, while another store has one.
+func (s *search) forgetStores(next *State, forgotten uint64) bool {
+	keys := listKeys(slices.Concat(next.Voters, next.PreviousVoters, next.Learners))
+	for index, key := range s.keys {
+		if forgotten&(1<<index) == 0 {
+			continue
+		}
+		if key.Role != RoleStore || slices.Contains(keys, key) || slices.Contains(next.ForgottenStores, key.Name) {
+			return false
+		}
+		next.ForgottenStores = append(slices.Clone(next.ForgottenStores), key.Name)
+	}
+	return slices.ContainsFunc(keys, func(key memberKey) bool { return key.Role == RoleStore })
 }
 
 func (s *search) changeVoters(w *world, next *State, raftIDs uint64, leader int) bool {

@@ -31,7 +31,9 @@ type State struct {
 	Record  protocol.Record
 	// Coordinators lists those that may hold this State or a later one.
 	Coordinators []protocol.Member `json:",omitempty"`
-	Voters       []Node            `json:",omitempty"`
+	// ForgottenStores names the members that hold no later State, since they have had no raft node from this one on.
+	ForgottenStores []string `json:",omitempty"`
+	Voters          []Node   `json:",omitempty"`
 	// PreviousVoters is set during a change of the raft configuration. A quorum then needs a majority of both lists.
 	PreviousVoters []Node `json:",omitempty"`
 	// Learners is not stored, since no cold start needs it.
@@ -49,6 +51,7 @@ type Process struct {
 	memberKey
 	Address   string
 	ProcessID uint64
+	Zone      string `json:",omitempty"`
 }
 
 // memberKey identifies a member across its restarts.
@@ -114,6 +117,11 @@ func hasNode(nodes []Node, raftID uint64) bool { return indexNode(nodes, raftID)
 // admits reports whether the member may have a raft node. Any coordinator of the node may.
 func (s *State) admits(key memberKey) bool {
 	return key.Role == RoleCoordinator || s.Record.IsMember(key.Name)
+}
+
+// mayHoldLaterState reports whether a cold start from s must hear store.
+func (s *State) mayHoldLaterState(store protocol.StoreMember) bool {
+	return store.State != protocol.MemberRemoved && !slices.Contains(s.ForgottenStores, store.Name)
 }
 
 // hasRemovedVoter reports whether a cold start from s would still wait for a removed store.

@@ -19,6 +19,8 @@ type Status struct {
 	// RaftLeader and Voters name members with their roles, such as "store s1".
 	RaftLeader string
 	Voters     []string
+	// VoterZones has the zone of each voter, in no order.
+	VoterZones []string
 	// Coordinators lists those that have a raft node.
 	Coordinators []protocol.Member
 	// Problems names processes of another node, and members that cannot write their record, as far as this process hears them.
@@ -40,6 +42,9 @@ func (m *machine) buildStatus() Status {
 	status.Generation = state.Position.Generation
 	status.RaftTerm = state.Position.Term
 	status.Voters = formatMembers(listKeys(state.Voters))
+	for _, voter := range state.Voters {
+		status.VoterZones = append(status.VoterZones, voter.Zone)
+	}
 	for _, node := range slices.Concat(state.Voters, state.Learners) {
 		if node.Role == RoleCoordinator {
 			status.Coordinators = append(status.Coordinators, protocol.Member{Name: node.Name, Address: node.Address})

@@ -99,12 +99,13 @@ func runServer(parent context.Context, options Options) error {
 	defer stop(nil)
 	s := &server{options: options, survey: survey, stop: stop, elected: make(chan struct{}), quorumLossTime: time.Now()}
 	s.member = consensus.New(consensus.Options{
-		NodeID: options.NodeID, Role: consensus.RoleCoordinator, Name: options.Name, Address: options.Address,
+		NodeID: options.NodeID, Role: consensus.RoleCoordinator, Name: options.Name, Address: options.Address, Zone: options.Zone,
 		Coordinators: options.Coordinators, StoreNames: options.StoreNames,
 		State: directory.GetSnapshot().Consensus, Save: directory.SaveState, Credentials: options.Credentials, Logger: slog.Default(),
 	})
 	s.replica = replication.Open(replication.Options{
 		FS: options.FS, Directory: options.Directory, NodeID: options.NodeID, Name: options.Name, Address: options.Address, IsCoordinator: true,
+		Zone: options.Zone,
 	})
 	s.metrics = newMetrics(s)
 	s.relays = newNetworkRelays(options.Credentials, options.listOtherCoordinators())

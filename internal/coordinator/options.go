@@ -28,6 +28,7 @@ type Options struct {
 	// NodeID is node_id.
 	NodeID string
 	Name   string
+	Zone   string // may be empty
 	// Address is the host:port at which other processes reach Listener. It should be an element of Coordinators.
 	Address string
 	// Coordinators holds the address of every coordinator.

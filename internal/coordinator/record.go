@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/stitcher"
@@ -35,6 +36,9 @@ type proposal struct {
 	drainedStores []string
 	// resumedStores holds the removed stores that are draining again, since they have the last copies of some ledgers.
 	resumedStores []string
+	// replacedStores holds the new value of protocol.StoreMember.IsReplaced by name.
+	replacedStores map[string]bool
+	groups         []protocol.RecordedGroup
 }
 
 // buildProposal returns nil if the record is up to date.
@@ -51,7 +55,12 @@ func (l *leader) buildProposal() *proposal {
 		p.stitched = &floor
 		p.tail = buildTail(l.prefix.stitcher, floor.Ledger)
 	}
-	if p.identity == nil && p.replicaCount == 0 && p.stitched == nil && p.watermark == nil && len(p.drainedStores)+len(p.resumedStores) == 0 {
+	p.groups = l.stores.planGroupChange(time.Now())
+	if l.isWorking && l.areSettingsCommitted() {
+		p.replacedStores = l.stores.planReplacements()
+	}
+	storeChangeCount := len(p.drainedStores) + len(p.resumedStores) + len(p.replacedStores) + len(p.groups)
+	if p.identity == nil && p.replicaCount == 0 && p.stitched == nil && p.watermark == nil && storeChangeCount == 0 {
 		return nil
 	}
 	return p
@@ -70,14 +79,33 @@ func (p *proposal) applyTo(record *protocol.Record) error {
 		record.Stitched = *p.stitched
 		record.Tail = p.tail
 		// The tail only helps a repair, so it must not keep a record with large settings from being committed.
-		if encoded, _ := json.Marshal(record); len(encoded) > consensus.MaxRecordBytes-recordMarginBytes {
+		if isNearlyFull(record) {
 			record.Tail = protocol.Tail{}
 		}
 	}
 	if p.watermark != nil && p.watermark.Ledger > record.Watermark.Ledger {
 		record.Watermark = *p.watermark
 	}
+	p.applyStoreChanges(record)
+	return nil
+}
+
+func isNearlyFull(record *protocol.Record) bool {
+	encoded, _ := json.Marshal(record)
+	return len(encoded) > consensus.MaxRecordBytes-recordMarginBytes
+}
+
+func (p *proposal) applyStoreChanges(record *protocol.Record) {
+	if p.groups != nil {
+		record.Groups = p.groups
+		if isNearlyFull(record) {
+			record.Groups = nil
+		}
+	}
 	for index, store := range record.Stores {
+		if isReplaced, isChanged := p.replacedStores[store.Name]; isChanged {
+			record.Stores[index].IsReplaced = isReplaced
+		}
 		// The drain may have been cancelled since.
 		if store.State == protocol.MemberDraining && slices.Contains(p.drainedStores, store.Name) {
 			record.Stores[index].State = protocol.MemberRemoved
@@ -86,7 +114,6 @@ func (p *proposal) applyTo(record *protocol.Record) error {
 			record.Stores[index].State = protocol.MemberDraining
 		}
 	}
-	return nil
 }
 
 // replaceSettings does nothing if the record's settings have changed since settings was derived from them.

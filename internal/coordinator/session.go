@@ -68,6 +68,7 @@ type session struct {
 	wake wait.Signal
 	// build is the version of the peer's binary.
 	build string
+	zone  string
 
 	sentSettings  *protocol.Settings
 	sentStoreList []protocol.StoreInfo
@@ -75,7 +76,7 @@ type session struct {
 }
 
 func newSession(ctx context.Context, hello *protocol.Hello) session {
-	s := session{wake: wait.NewSignal(), build: hello.Build}
+	s := session{wake: wait.NewSignal(), build: hello.Build, zone: hello.Zone}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	return s
 }

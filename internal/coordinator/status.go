@@ -137,6 +137,7 @@ func (l *leader) buildStatus() *protocol.Status {
 	status.SettingsDifferences = listDifferences(&l.nodeSettings, &l.options)
 	memberStatus, _ := l.member.GetStatus()
 	status.Voters = append([]string{}, memberStatus.Voters...)
+	l.addZoneStatus(status, memberStatus.VoterZones)
 	if !l.tip.answerTime.IsZero() {
 		status.TipEvidenceAgeSeconds = new(now.Sub(l.tip.answerTime).Seconds())
 	}
@@ -157,10 +158,10 @@ func (l *leader) buildStatus() *protocol.Status {
 func FormatName(index int) string { return "coordinator-" + strconv.Itoa(index) }
 
 func (l *leader) listCoordinators() []protocol.CoordinatorStatus {
-	list := []protocol.CoordinatorStatus{{Name: l.options.Name, Version: buildinfo.GetInfo().String(), Connected: true}}
+	list := []protocol.CoordinatorStatus{{Name: l.options.Name, Zone: l.options.Zone, Version: buildinfo.GetInfo().String(), Connected: true}}
 	connected := []string{l.options.Address}
 	for name, session := range l.replicas.coordinators {
-		list = append(list, protocol.CoordinatorStatus{Name: name, Version: session.build, Connected: true})
+		list = append(list, protocol.CoordinatorStatus{Name: name, Zone: session.zone, Version: session.build, Connected: true})
 		connected = append(connected, session.hello.Address)
 	}
 	for index, address := range l.options.Coordinators {

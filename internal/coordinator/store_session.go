@@ -122,6 +122,7 @@ func (s *storeSession) setMember(store *member) {
 	default:
 		if s.member = store; store != nil {
 			store.build = s.build
+			s.stores.prefix.table.SetZone(store.Store, s.zone)
 		}
 		s.wake.Notify()
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/placement"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -42,6 +43,9 @@ type storeSet struct {
 	inventoryCount int
 	// hasCheckedInventories is true once all stores have been connected at the same time.
 	hasCheckedInventories bool
+	// homeGroups is the table's, since groupChangeTime. That is zero once they are proposed for the record.
+	homeGroups      []placement.Group
+	groupChangeTime time.Time
 }
 
 type member struct {
@@ -62,7 +66,11 @@ type member struct {
 }
 
 func newStoreSet(h *hub, nodeID string, p *prefix) *storeSet {
-	return &storeSet{hub: h, nodeID: nodeID, prefix: p, members: map[string]*member{}, sessions: map[string]*storeSession{}}
+	p.table.RestoreGroups(decodeGroups(h.record))
+	return &storeSet{
+		hub: h, nodeID: nodeID, prefix: p, members: map[string]*member{}, sessions: map[string]*storeSession{},
+		homeGroups: p.table.GetHomeGroups(),
+	}
 }
 
 // getSession returns the session of the member name, or nil.
@@ -217,15 +225,12 @@ func (s *storeSet) isSettled(now time.Time) bool {
 	return connectedCount == len(s.members) || age > storeGrace && 2*connectedCount >= len(s.members)
 }
 
-// executeRepairs sends the copies and deletions that the table plans. Segments
-// move to an added store only while isIdle, since they would compete with a sync.
+// executeRepairs sends the copies and deletions that the table plans.
 func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isIdle bool) {
 	s.blameLostSegments(now)
 	s.prefix.table.SetUploading(uploads)
+	s.prefix.table.SetSyncing(!isIdle)
 	actions := s.prefix.table.Plan(now, s.prefix.floor.Ledger)
-	if isIdle {
-		actions = append(actions, s.prefix.table.PlanMoves(now, s.record.Watermark.Ledger)...)
-	}
 	for _, action := range actions {
 		session := s.sessions[action.Store.Name]
 		if session == nil || session.member == nil || action.Store.Condition != inventory.Connected {
@@ -272,14 +277,16 @@ func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		store := s.members[name]
 		list = append(list, protocol.StoreStatus{
-			Name: name, Address: store.Address, Version: store.build, Connected: s.getSession(name) != nil, Draining: store.Draining,
+			Name: name, Address: store.Address, Zone: store.Zone,
+			Version: store.build, Connected: s.getSession(name) != nil, Draining: store.Draining,
 			DiskFull: store.DiskFull && !store.isDiskBlocked, DiskBlocked: store.isDiskBlocked,
 			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		})
 	}
 	for _, session := range s.listWaiting() {
 		list = append(list, protocol.StoreStatus{
-			Name: session.address.Name, Address: session.address.Address, Version: session.build, Connected: true, Waiting: true,
+			Name: session.address.Name, Address: session.address.Address, Zone: session.zone,
+			Version: session.build, Connected: true, Waiting: true,
 		})
 	}
 	return list

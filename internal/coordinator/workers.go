@@ -259,6 +259,7 @@ func (s *workerSet) listStatus() []protocol.WorkerStatus {
 	for index, worker := range list {
 		if w := s.sessions[worker.Name]; w != nil {
 			list[index].Version = w.build
+			list[index].Zone = w.zone
 		}
 	}
 	return list

@@ -34,6 +34,8 @@ type Options struct {
 	NodeID    string
 	// Name and Address identify the member to the leader. Only a coordinator needs an Address.
 	Name, Address string
+	// Zone is a coordinator's, for status.
+	Zone string
 	// IsCoordinator makes the replica hold the anchors too, and keep its contents in memory.
 	IsCoordinator bool
 }
@@ -234,6 +236,7 @@ func (r *Replica) newSessionHandler(getRecord func() *protocol.Record) transport
 			Hello: protocol.NewHello(r.options.Name), InstanceID: getRecord().InstanceID,
 			Address: r.options.Address, IsCoordinator: r.options.IsCoordinator,
 		}
+		report.Hello.Zone = r.options.Zone
 		heartbeat := time.NewTicker(protocol.HeartbeatInterval)
 		defer heartbeat.Stop()
 		for {

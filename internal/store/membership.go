@@ -25,7 +25,7 @@ type GroupMember interface {
 
 func (s *server) newMember() GroupMember {
 	options := consensus.Options{
-		NodeID: s.options.NodeID, Role: consensus.RoleStore, Name: s.options.Name, Address: s.options.Address,
+		NodeID: s.options.NodeID, Role: consensus.RoleStore, Name: s.options.Name, Address: s.options.Address, Zone: s.options.Zone,
 		Coordinators: s.options.Coordinators, Credentials: s.options.Credentials, Logger: s.logger,
 		State: s.initial.Consensus, Save: s.saveState,
 	}

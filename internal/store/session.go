@@ -201,6 +201,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 	hello := &protocol.StoreHello{
 		Hello: protocol.NewHello(s.options.Name), Address: s.options.Address, NodeID: s.options.NodeID, InstanceID: s.reader.GetInstanceID(),
 	}
+	hello.Zone = s.options.Zone
 	hello.Identity = s.directory.GetSnapshot().Chain
 	report := &protocol.StoreReport{Hello: hello, DigestChecksum: chain.ComputeDigestChecksum(s.digests.ListDigests())}
 

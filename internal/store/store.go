@@ -61,6 +61,7 @@ const defaultRequestMemoryBytes = 128 << 20
 type Options struct {
 	NodeID    string // node_id
 	Name      string // unique among the stores
+	Zone      string // may be empty
 	Directory string // created if absent
 	// Listener is the internal endpoint. Run closes it.
 	Listener net.Listener

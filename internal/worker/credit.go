@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"context"
 	"slices"
 	"sync"
 
@@ -9,40 +8,44 @@ import (
 )
 
 // creditRequests limits a worker to one upload that waits for credit at each store. Its other
-// segments go to the stores that grant credit, so a slow store receives fewer of them and
+// segments go to the replica groups that grant credit, so a slow store receives fewer of them and
 // delays only one. It is safe for concurrent use. See journal/flow-control.md.
 type creditRequests struct {
 	mutex     sync.Mutex
 	isPending map[string]bool // by store name
-	queue     []*storeChoice  // in order of arrival
+	queue     []*groupChoice  // in order of arrival
 }
 
-// storeChoice is an upload that waits for a store. chosen is closed if no candidate is left.
-type storeChoice struct {
-	candidates *[]protocol.Member
-	chosen     chan protocol.Member
+// groupChoice is an upload that waits for a group. It sets chosen, and then closes isChosen.
+type groupChoice struct {
+	candidates [][]protocol.Member
+	chosen     []protocol.Member
+	isChosen   chan struct{}
 }
 
-// takeStore removes a store from candidates and returns it. With needsCredit that is the first one
-// without a pending request, for which it waits. The request is then pending until endRequest,
-// which is idempotent. isFound is false if candidates is empty or ctx has ended.
-func (r *creditRequests) takeStore(ctx context.Context, candidates *[]protocol.Member, needsCredit bool) (store protocol.Member, endRequest func(), isFound bool) {
-	if !needsCredit {
-		r.update(func() {
-			if isFound = len(*candidates) > 0 && ctx.Err() == nil; isFound {
-				store, *candidates = (*candidates)[0], (*candidates)[1:]
-			}
-		})
-		return store, func() {}, isFound
-	}
-	choice := &storeChoice{candidates: candidates, chosen: make(chan protocol.Member, 1)}
+// takeGroup waits for the first of candidates in which no store has a pending request. Each of its stores then has one,
+// until endRequest. It returns nil if canceled or changed is closed first.
+func (r *creditRequests) takeGroup(candidates [][]protocol.Member, canceled, changed <-chan struct{}) (group []protocol.Member) {
+	choice := &groupChoice{candidates: candidates, isChosen: make(chan struct{})}
 	r.update(func() { r.queue = append(r.queue, choice) })
-	defer context.AfterFunc(ctx, func() { r.update(func() { *candidates = nil }) })()
-	store, isFound = <-choice.chosen
-	return store, sync.OnceFunc(func() { r.update(func() { delete(r.isPending, store.Name) }) }), isFound
+	select {
+	case <-choice.isChosen:
+	case <-canceled:
+	case <-changed:
+	}
+	r.update(func() {
+		r.queue = slices.DeleteFunc(r.queue, func(other *groupChoice) bool { return other == choice })
+		group = choice.chosen
+	})
+	return group
 }
 
-// update calls modify under the mutex, and then assigns the free stores to the waiting uploads.
+// endRequest must be called once for each store that takeGroup has returned.
+func (r *creditRequests) endRequest(store protocol.Member) {
+	r.update(func() { delete(r.isPending, store.Name) })
+}
+
+// update calls modify under the mutex, and then assigns the free groups to the waiting uploads.
 func (r *creditRequests) update(modify func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -50,19 +53,19 @@ func (r *creditRequests) update(modify func()) {
 		r.isPending = map[string]bool{}
 	}
 	modify()
-	r.queue = slices.DeleteFunc(r.queue, func(choice *storeChoice) bool {
-		candidates := *choice.candidates
-		index := slices.IndexFunc(candidates, func(store protocol.Member) bool { return !r.isPending[store.Name] })
-		switch {
-		case index >= 0:
-			r.isPending[candidates[index].Name] = true
-			choice.chosen <- candidates[index]
-			*choice.candidates = slices.Delete(candidates, index, index+1)
-		case len(candidates) == 0:
-			close(choice.chosen)
-		default:
+	isFree := func(group []protocol.Member) bool {
+		return !slices.ContainsFunc(group, func(store protocol.Member) bool { return r.isPending[store.Name] })
+	}
+	r.queue = slices.DeleteFunc(r.queue, func(choice *groupChoice) bool {
+		index := slices.IndexFunc(choice.candidates, isFree)
+		if index < 0 {
 			return false
 		}
+		choice.chosen = choice.candidates[index]
+		for _, store := range choice.chosen {
+			r.isPending[store.Name] = true
+		}
+		close(choice.isChosen)
 		return true
 	})
 }

@@ -15,6 +15,8 @@ import (
 type Options struct {
 	// Name is unique among the workers of a cluster.
 	Name string
+	// Zone is for status. It may be empty.
+	Zone string
 	// Directory belongs to this worker. The caller prevents concurrent use.
 	Directory string
 	// BucketDirectory is shared by the workers of one host. The default is inside Directory.

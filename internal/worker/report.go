@@ -29,6 +29,7 @@ func (w *worker) sendReports(ctx context.Context, send func(*protocol.WorkerRepo
 	r := reporter{worker: w}
 	w.problems.repeatLeaseFailure()
 	hello := new(protocol.NewHello(w.options.Name))
+	hello.Zone = w.options.Zone
 	w.mutex.Lock()
 	if w.node != nil {
 		hello.Identity = &w.node.identity

@@ -73,9 +73,8 @@ func (q *uploadQueue) waitForUploads() { <-q.previousDone }
 func (l *lease) uploadSegment(ctx context.Context, ledgers chain.Range, content *spool) error {
 	w := l.worker
 	for retries := w.startRetries(problemUpload); ; {
-		stores, replicaCount, storesChanged := w.getStores()
-		ranked := protocol.RankStores(stores, l.getPlacementKey(ledgers.First))
-		isStored, err := l.uploadReplicas(ctx, ranked, max(replicaCount, 1), content)
+		_, _, storesChanged := w.getStores()
+		isStored, err := l.uploadReplicas(ctx, l.getPlacementKey(ledgers.First), content)
 		switch {
 		case isStored:
 			retries.clearProblem()
@@ -98,36 +97,110 @@ func (l *lease) uploadSegment(ctx context.Context, ledgers chain.Range, content 
 	}
 }
 
-// uploadReplicas uploads to replicaCount of ranked at once, and to another store for each that fails.
+// replicaUpload is one attempt to store the replicas of a segment.
+type replicaUpload struct {
+	*lease
+	key         uint64 // for protocol.RankGroups
+	content     *spool
+	needsCredit bool
+
+	// mutex guards the fields below. It is held while a substitute is chosen, so that two are not in one zone.
+	mutex sync.Mutex
+	// holders are the stores that have the segment or are receiving it, and failed those that have refused it.
+	holders, failed []protocol.Member
+	failures        []error
+}
+
+// uploadReplicas uploads to the stores of one replica group at once, and to another store for each that fails.
 // It returns the errors of the failed stores.
-func (l *lease) uploadReplicas(ctx context.Context, ranked []protocol.Member, replicaCount int, content *spool) (isStored bool, _ error) {
-	candidates := slices.Clone(ranked) // guarded by the mutex of creditRequests
-	// The first stores have made the remote objects, so no other is preferred for being free.
+func (l *lease) uploadReplicas(ctx context.Context, key uint64, content *spool) (isStored bool, _ error) {
+	// The first group has made the remote objects, so no other is preferred for being free.
 	needsCredit := content.sizeBytes >= storeclient.LargeUploadBytes && len(content.remoteObjects) == 0
-	var mutex sync.Mutex
-	var failures []error
+	u := &replicaUpload{lease: l, key: key, content: content, needsCredit: needsCredit}
+	stores := u.chooseStores(ctx, u.listGroups)
+	u.holders = slices.Clone(stores)
 	var group sync.WaitGroup
-	for range replicaCount {
-		group.Go(func() {
-			for {
-				store, endRequest, isFound := l.worker.creditRequests.takeStore(ctx, &candidates, needsCredit)
-				if !isFound {
-					return
-				}
-				err := l.sendSegment(ctx, store.Address, content, endRequest)
-				endRequest()
-				mutex.Lock()
-				if isStored = isStored || err == nil; err != nil {
-					failures = append(failures, fmt.Errorf("%s: %w", store.Name, err))
-				}
-				mutex.Unlock()
-				if err == nil {
-					return
-				}
-				l.worker.metrics.uploadFailures.Inc()
-			}
-		})
+	for _, store := range stores {
+		group.Go(func() { u.uploadReplica(ctx, store) })
 	}
 	group.Wait()
-	return isStored, errors.Join(failures...)
+	return len(u.holders) > 0, errors.Join(u.failures...)
+}
+
+// chooseStores returns one element of the result of listCandidates for the current stores, or nil if there is none or ctx ends.
+func (u *replicaUpload) chooseStores(
+	ctx context.Context, listCandidates func(_ []protocol.StoreInfo, replicaCount int) [][]protocol.Member,
+) []protocol.Member {
+	for ctx.Err() == nil {
+		stores, replicaCount, storesChanged := u.worker.getStores()
+		candidates := listCandidates(stores, max(replicaCount, 1))
+		if len(candidates) == 0 {
+			return nil
+		}
+		if !u.needsCredit {
+			return candidates[0]
+		}
+		if chosen := u.worker.creditRequests.takeGroup(candidates, ctx.Done(), storesChanged); chosen != nil {
+			return chosen
+		}
+	}
+	return nil
+}
+
+func (u *replicaUpload) listGroups(stores []protocol.StoreInfo, replicaCount int) [][]protocol.Member {
+	if groups := protocol.RankGroups(stores, u.key); len(groups) > 0 {
+		return groups
+	}
+	// Too few stores are writable. The leader adds the other copies later.
+	ranked := protocol.RankStores(stores, u.key)
+	if len(ranked) == 0 {
+		return nil
+	}
+	return [][]protocol.Member{ranked[:min(len(ranked), replicaCount)]}
+}
+
+// listSubstitutes returns, each by itself, the stores that have not been tried: one of each zone without a holder, or else all.
+func (u *replicaUpload) listSubstitutes(stores []protocol.StoreInfo, _ int) [][]protocol.Member {
+	tried := slices.Concat(u.holders, u.failed)
+	untried := slices.DeleteFunc(protocol.RankStores(stores, u.key), func(store protocol.Member) bool {
+		return slices.ContainsFunc(tried, func(other protocol.Member) bool { return other.Name == store.Name })
+	})
+	candidates, others := protocol.SplitByZone(stores, untried, u.holders)
+	if len(candidates) == 0 {
+		candidates = others
+	}
+	return slices.Collect(slices.Chunk(candidates, 1))
+}
+
+// uploadReplica sends the segment to store, and after a failure to substitutes.
+func (u *replicaUpload) uploadReplica(ctx context.Context, store protocol.Member) {
+	for {
+		endRequest := func() {}
+		if requested := store; u.needsCredit {
+			endRequest = sync.OnceFunc(func() { u.worker.creditRequests.endRequest(requested) })
+		}
+		err := u.sendSegment(ctx, store.Address, u.content, endRequest)
+		endRequest()
+		if err == nil {
+			return
+		}
+		u.worker.metrics.uploadFailures.Inc()
+		substitutes := u.replaceHolder(ctx, store, err)
+		if len(substitutes) == 0 {
+			return
+		}
+		store = substitutes[0]
+	}
+}
+
+// replaceHolder records the failure of store, and returns at most one substitute.
+func (u *replicaUpload) replaceHolder(ctx context.Context, store protocol.Member, failure error) []protocol.Member {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.failures = append(u.failures, fmt.Errorf("%s: %w", store.Name, failure))
+	u.failed = append(u.failed, store)
+	u.holders = slices.DeleteFunc(u.holders, func(holder protocol.Member) bool { return holder == store })
+	substitutes := u.chooseStores(ctx, u.listSubstitutes)
+	u.holders = append(u.holders, substitutes...)
+	return substitutes
 }

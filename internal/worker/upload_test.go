@@ -2,8 +2,8 @@ package worker
 
 import (
 	"context"
+	"fmt"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,25 +41,37 @@ func TestSlowUploadDoesNotStopTheLaterOnes(t *testing.T) {
 }
 
 func TestStoreWithoutCreditDelaysOnlyOneSegment(t *testing.T) {
-	stores := []protocol.Member{{Name: "slow"}, {Name: "fast"}}
+	slow, partner, fast := protocol.Member{Name: "slow"}, protocol.Member{Name: "partner"}, protocol.Member{Name: "fast"}
+	groups := [][]protocol.Member{{slow, partner}, {fast, partner}}
 	var requests creditRequests
-	takeStore := func(ctx context.Context) (string, func()) {
-		store, endRequest, _ := requests.takeStore(ctx, new(slices.Clone(stores)), true)
-		return store.Name, endRequest
+	takeGroup := func(ctx context.Context) string {
+		group := requests.takeGroup(groups, ctx.Done(), nil)
+		if group == nil {
+			return ""
+		}
+		requests.endRequest(partner)
+		return group[0].Name
 	}
-	name, endSlowRequest := takeStore(t.Context())
-	requireEqual(t, "first store", "slow", name)
+	requireEqual(t, "first group", "slow", takeGroup(t.Context()))
 	for range 3 {
-		name, endRequest := takeStore(t.Context())
-		requireEqual(t, "store while the first grants no credit", "fast", name)
-		endRequest()
+		requireEqual(t, "group while the first grants no credit", "fast", takeGroup(t.Context()))
+		requests.endRequest(fast)
 	}
-	takeStore(t.Context())
+	takeGroup(t.Context())
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	name, _ = takeStore(ctx)
-	requireEqual(t, "store while none grants credit", "", name)
-	time.AfterFunc(time.Millisecond, endSlowRequest)
-	name, _ = takeStore(t.Context())
-	requireEqual(t, "store after its grant", "slow", name)
+	requireEqual(t, "group while none grants credit", "", takeGroup(ctx))
+	time.AfterFunc(time.Millisecond, func() { requests.endRequest(slow) })
+	requireEqual(t, "group after its grant", "slow", takeGroup(t.Context()))
+}
+
+func TestSubstituteIsInAZoneWithoutACopy(t *testing.T) {
+	var stores []protocol.StoreInfo
+	for _, name := range []string{"a1", "a2", "a3", "b1", "b2"} {
+		stores = append(stores, protocol.StoreInfo{Member: protocol.Member{Name: name}, Writable: true, Zone: name[:1]})
+	}
+	u := &replicaUpload{holders: []protocol.Member{stores[0].Member}, failed: []protocol.Member{stores[3].Member}}
+	requireEqual(t, "substitutes", "[[{b2 }]]", fmt.Sprint(u.listSubstitutes(stores, 2)))
+	u.failed = append(u.failed, stores[4].Member)
+	requireEqual(t, "substitutes without another zone", 2, len(u.listSubstitutes(stores, 2)))
 }

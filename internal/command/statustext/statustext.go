@@ -155,6 +155,7 @@ func WriteStatus(output io.Writer, status *protocol.Status) error {
 	t.addRow("network", status.Identity.Passphrase)
 	t.addRow("cluster", fmt.Sprintf("engine %s, %d replicas, leader %s in epoch %d", status.Identity.Engine, status.Replicas, status.Leader, status.Epoch))
 	t.addRow("voters", strings.Join(status.Voters, ", "))
+	t.addRow("placement", formatPlacement(status.Placement))
 	t.addRow("settings", formatSettings(status.Settings))
 	for _, difference := range status.SettingsDifferences {
 		t.addRow("difference", difference)
@@ -165,6 +166,7 @@ func WriteStatus(output io.Writer, status *protocol.Status) error {
 	t.addSummary(status)
 	t.addCoordinators(status)
 	t.addStores(status.Stores)
+	t.addZones(status)
 	t.addWorkers(status.Workers)
 	if len(status.Errors)+len(status.LostLeases) > 0 {
 		t.addRow()

@@ -1,89 +1,257 @@
 package inventory
 
 import (
+	"cmp"
 	"slices"
 	"time"
-
-	"ledgersync/internal/stellar/chain"
 )
 
 const (
-	// maxMovesInFlight leaves most of a store's bandwidth to queries.
-	maxMovesInFlight = 8
+	// A move starts only while its store has fewer copies in flight than these. Repairs have the other slots.
+	maxMovesInFlight        = maxCopiesInFlight * 3 / 4
+	maxMovesInFlightSyncing = 4
+	// balanceSlack is a difference in segments that is not worth its traffic.
+	balanceSlack = 8
 	// scanStride is a prime above any number of aligned ranges. Its multiples visit each once, evenly over
 	// history, so that equal counts of segments are about equal bytes although late segments are larger.
 	scanStride = 2654435761
 )
 
-// balancer is the state of the moves to the store that is below its share.
+// balancer is the state of the moves between groups.
 type balancer struct {
-	receiver *Store
-	// moves holds the segments that the receiver is copying.
-	moves  []chain.Range
-	cursor uint64
+	// isActive is true from a large deviation of a store from its share until no segment is left to move.
+	isActive bool
+	cursor   uint64
 }
 
-// PlanMoves returns copies that give a store far below the mean number of full segments, such as an added one, its
-// share of those up to watermark. Plan then deletes each from the holder with the most segments.
-func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Action) {
-	b := &t.balancer
-	totalCount := 0
-	for _, store := range t.stores {
-		if store.Condition != Connected || store.Draining {
-			b.moves = nil
-			return nil // a repair or a drain comes first
-		}
-		totalCount += store.fullCount
-	}
-	share := totalCount / max(1, len(t.stores))
-	// The deletion that follows a verification may take a moved segment from the receiver again.
-	isVerifying := slices.ContainsFunc(t.stores, func(store *Store) bool { return len(store.verifications) > 0 })
-	if b.receiver == nil || !slices.Contains(t.stores, b.receiver) || !b.receiver.hasSpace() || b.receiver.isInaccessible || b.receiver.fullCount >= share && !isVerifying {
-		b.receiver, b.moves = nil, nil
-	}
-	for _, store := range t.stores {
-		// Uploads spread unevenly too, and a small difference is not worth its traffic.
-		isCandidate := store.hasSpace() && !store.isInaccessible && store.fullCount < max(share/4, share-share/4-maxMovesInFlight)
-		if isCandidate && (b.receiver == nil || b.receiver.fullCount >= share || store.failures.countRecent(now) < b.receiver.failures.countRecent(now)) {
-			b.receiver, b.moves = store, nil
-		}
-	}
-	if b.receiver == nil {
-		return nil
-	}
-	b.moves = slices.DeleteFunc(b.moves, func(ledgers chain.Range) bool {
-		return t.HasCopy(b.receiver, ledgers) || t.findMovable(ledgers, 0) == nil
-	})
-	for range min(len(t.ranges), maxPlannedRanges) {
-		if len(b.moves) >= min(maxMovesInFlight, share-b.receiver.fullCount) {
-			break
-		}
-		b.cursor++
-		ledgers := t.size.Range(int(b.cursor % uint64(len(t.ranges)) * scanStride % uint64(len(t.ranges))))
-		if ledgers.Last <= watermark && !slices.Contains(b.moves, ledgers) && !t.HasCopy(b.receiver, ledgers) && t.findMovable(ledgers, share) != nil {
-			b.moves = append(b.moves, ledgers)
-		}
-	}
-	for _, ledgers := range b.moves {
-		if segment := t.GetSegment(ledgers); b.receiver.canStartCopy(now, segment) {
-			actions = append(actions, b.receiver.startCopy(segment))
-		}
-	}
-	return actions
-}
+// SetSyncing sets whether workers are uploading history. Moves then leave them most of the stores' bandwidth.
+func (t *Table) SetSyncing(isSyncing bool) { t.isSyncing = isSyncing }
 
-func (b *balancer) isMoving(store *Store, ledgers chain.Range) bool {
-	return store == b.receiver && slices.Contains(b.moves, ledgers)
-}
-
-// findMovable returns the segment of ledgers if a store with more than segmentCount full segments holds it, or nil.
-func (t *Table) findMovable(ledgers chain.Range, segmentCount int) *Segment {
-	segment := t.GetSegment(ledgers)
-	if segment == nil || !slices.ContainsFunc(segment.holders, func(store *Store) bool { return store.fullCount > segmentCount }) {
-		return nil
-	}
-	return segment
-}
-
-// hasSpace reports whether moves leave the store room for new segments.
+// hasSpace reports whether a ninth of the disk is free. Otherwise segments move away from the store.
 func (s *Store) hasSpace() bool { return !s.DiskFull && s.FreeBytes >= s.StoredBytes/8 }
+
+// hasSpareSpace reports whether a fifth of the disk is free after the copies in flight and one more,
+// so that a segment that moves to the store does not move away again.
+func (p *planner) hasSpareSpace(store *Store) bool {
+	pendingBytes := uint64(len(store.copies)+1) * p.meanSegmentBytes
+	return store.FreeBytes >= pendingBytes+(store.StoredBytes+pendingBytes)/4
+}
+
+// updateReceivers records which stores may receive a segment that has all its replicas.
+func (p *planner) updateReceivers() {
+	var storedBytes, fullCount uint64
+	for _, store := range p.stores {
+		isReceiver := store.isWritable() && store.hasSpace() && !store.isInaccessible && !store.HasFailingDisk && !store.HasSlowDisk
+		if isReceiver && !store.isReceiver {
+			p.unsettled.AddRange(0, uint64(len(p.ranges)))
+		}
+		store.isReceiver = isReceiver
+		storedBytes += store.StoredBytes
+		fullCount += uint64(store.fullCount)
+	}
+	p.meanSegmentBytes = storedBytes / max(fullCount, 1)
+	homeWeight := 0
+	for _, g := range p.groups {
+		homeWeight += g.weight
+	}
+	p.segmentsPerWeight = float64(p.fullCount) / float64(max(homeWeight, 1))
+}
+
+// computeExcess returns how many full segments g has beyond its share.
+func (p *planner) computeExcess(g *group) float64 {
+	return float64(g.fullCount) - p.segmentsPerWeight*float64(cmp.Or(g.weight, g.uploadWeight))
+}
+
+// canJoin reports whether each store of g holds segment or satisfies canReceive.
+func (g *group) canJoin(segment *Segment, canReceive func(*Store) bool) bool {
+	return !slices.ContainsFunc(g.stores, func(store *Store) bool {
+		if slices.Contains(segment.holders, store) {
+			return store.Condition != Connected || store.Draining
+		}
+		return !canReceive(store)
+	})
+}
+
+// assignGroup gives segment a group that it can reach, if it has none. Among those that are not above their share,
+// it prefers home groups, then those that need the fewest copies, and then the emptiest.
+func (p *planner) assignGroup(segment *Segment, canReceive func(*Store) bool) {
+	if segment.group != nil && segment.group.canJoin(segment, canReceive) {
+		return
+	}
+	p.setGroup(segment, nil)
+	if held := segment.findHeldGroup(); held != nil && held.canJoin(segment, canReceive) {
+		p.setGroup(segment, held)
+		return
+	}
+	var best *group
+	var bestRank [4]float64
+	for _, g := range p.groups {
+		if !g.canJoin(segment, canReceive) {
+			continue
+		}
+		share := float64(g.fullCount) - p.computeExcess(g)
+		isOverfull := float64(g.fullCount) > share*1.1+1
+		rank := [...]float64{rankLast(isOverfull), rankLast(g.weight == 0), float64(g.countMissing(segment)), float64(g.fullCount) / (share + 1)}
+		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
+			best = g
+			bestRank = rank
+		}
+	}
+	p.setGroup(segment, best)
+}
+
+// rankLast is an element of a rank that sorts those with the property after the others.
+func rankLast(hasProperty bool) float64 {
+	if hasProperty {
+		return 1
+	}
+	return 0
+}
+
+func isReceiver(store *Store) bool { return store.isReceiver }
+
+// mayMove reports whether segment, which has all its replicas on connected stores, may be copied to others.
+func (p *planner) mayMove(segment *Segment) bool {
+	return !p.keepsSurplus && segment.Range.Last > p.heldThrough
+}
+
+// planMove copies segment to the stores of its group. It returns false if the segment stays where it is.
+func (p *planner) planMove(index int, segment *Segment) (isMoving bool) {
+	if segment.isPlaced() || !p.mayMove(segment) {
+		return false
+	}
+	p.assignGroup(segment, isReceiver)
+	if segment.group == nil || segment.isPlaced() {
+		return false
+	}
+	if p.isUploaded(index, segment) {
+		for _, store := range segment.group.stores {
+			if !slices.Contains(segment.holders, store) && p.hasMoveSlot(store) && store.canStartCopy(p.now, segment) {
+				p.copies = append(p.copies, p.startCopy(store, segment))
+			}
+		}
+	}
+	return true
+}
+
+func (p *planner) hasMoveSlot(store *Store) bool {
+	if p.isSyncing {
+		return len(store.copies) < maxMovesInFlightSyncing
+	}
+	return len(store.copies) < maxMovesInFlight
+}
+
+// isUnbalanced reports whether a store is far from its share. Uploads spread unevenly, since a slow store gets fewer.
+func (p *planner) isUnbalanced(groups []*group) bool {
+	counts, excesses := map[*Store]float64{}, map[*Store]float64{}
+	for _, g := range groups {
+		for _, store := range g.stores {
+			counts[store] += float64(g.fullCount)
+			excesses[store] += p.computeExcess(g)
+		}
+	}
+	for store, count := range counts {
+		share := count - excesses[store]
+		low, high := max(share/4-0.99, share*3/4-balanceSlack), share*5/4+balanceSlack
+		if p.isSyncing {
+			low, high = share/2-balanceSlack, 2*share+balanceSlack
+		}
+		if count < low || count > high {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *group) lacksSpace() bool {
+	return slices.ContainsFunc(g.stores, func(store *Store) bool { return !store.hasSpace() })
+}
+
+// isWorthMoving reports whether a segment of source belongs in target, to free a disk or to even the shares.
+func (p *planner) isWorthMoving(source, target *group) bool {
+	if source.fullCount == 0 {
+		return false
+	}
+	if slices.ContainsFunc(source.stores, func(store *Store) bool { return !store.hasSpace() && !target.hasStore(store) }) {
+		return true
+	}
+	sourceExcess, targetExcess := p.computeExcess(source), p.computeExcess(target)
+	return p.balancer.isActive && sourceExcess > 0 && targetExcess < 0 && sourceExcess-targetExcess > 1.01
+}
+
+// listTargets returns the groups to which segments of source should move. Those that need the fewest copies exclude the others.
+func (p *planner) listTargets(source *group, groups []*group, isOpen map[*Store]bool) (targets []*group) {
+	if !source.lacksSpace() && (!p.balancer.isActive || p.computeExcess(source) <= 0) {
+		return nil
+	}
+	minCopyCount := p.replicas
+	for _, target := range groups {
+		added := slices.DeleteFunc(slices.Clone(target.stores), source.hasStore)
+		isBlocked := slices.ContainsFunc(added, func(store *Store) bool { return !isOpen[store] })
+		if isBlocked || len(added) > minCopyCount || !p.isWorthMoving(source, target) {
+			continue
+		}
+		if len(added) < minCopyCount {
+			minCopyCount = len(added)
+			targets = nil
+		}
+		targets = append(targets, target)
+	}
+	return targets
+}
+
+// hasStalled reports whether so many copies to the store have failed in a row that it is given no further segments.
+func (s *Store) hasStalled(now time.Time) bool {
+	return s.failures.countRecent(now) >= maxMovesInFlightSyncing
+}
+
+// balanceGroups starts moves from the groups that lack space or are above their share, to all the others at once.
+func (p *planner) balanceGroups() {
+	groups := slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool {
+		return g.weight == 0 || slices.ContainsFunc(g.stores, func(store *Store) bool { return store.Condition != Connected || store.Draining })
+	})
+	p.balancer.isActive = p.balancer.isActive && !p.isSyncing || p.isUnbalanced(groups)
+	isOpen := map[*Store]bool{}
+	for _, store := range p.stores {
+		isOpen[store] = store.isReceiver && p.hasSpareSpace(store) && !store.hasStalled(p.now)
+	}
+	targets := map[*group][]*group{}
+	for _, source := range groups {
+		if listed := p.listTargets(source, groups, isOpen); len(listed) > 0 {
+			targets[source] = listed
+		}
+	}
+	if len(targets) == 0 {
+		p.balancer.isActive = false
+		return
+	}
+	for range min(len(p.ranges), maxPlannedRanges) {
+		p.balancer.cursor++
+		index := int(p.balancer.cursor % uint64(len(p.ranges)) * scanStride % uint64(len(p.ranges)))
+		segment := p.GetSegment(p.size.Range(index))
+		if segment != nil && len(targets[segment.group]) > 0 {
+			p.moveSegment(index, segment, targets[segment.group])
+		}
+	}
+}
+
+// moveSegment starts to move segment to the emptiest of targets that can copy it at once.
+func (p *planner) moveSegment(index int, segment *Segment, targets []*group) {
+	// An earlier move must have ended with its deletion.
+	if !segment.isPlaced() || segment.countCopies().replicated != p.replicas || !p.mayMove(segment) || !p.isUploaded(index, segment) {
+		return
+	}
+	var best *group
+	for _, target := range targets {
+		isFree := target.canJoin(segment, func(store *Store) bool { return p.hasMoveSlot(store) && p.hasSpareSpace(store) })
+		if isFree && p.isWorthMoving(segment.group, target) && (best == nil || p.computeExcess(target) < p.computeExcess(best)) {
+			best = target
+		}
+	}
+	if best != nil {
+		p.setGroup(segment, best)
+		p.unsettled.AddInt(index)
+		p.uncounted.AddInt(index)
+		p.planMove(index, segment)
+	}
+}

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -39,23 +40,29 @@ func (f copyFailures) isBackingOff(now time.Time) bool {
 	return f.count > 0 && now.Sub(f.lastTime) < wait.ComputeBackoff(minCopyBackoff, maxCopyBackoff, f.count)
 }
 
-// rankTargets returns the writable stores that lack segment: by ascending count of failed copies, then
-// those that are copying it, and then in rendezvous order. A store that has failed may be the only target, so none is omitted.
-func (p *planner) rankTargets(index int, segment *Segment) (targets []*Store) {
-	for _, member := range protocol.RankStores(p.storeList, uint64(index)) {
-		if store := p.findStore(member); !slices.Contains(segment.holders, store) {
-			targets = append(targets, store)
+// selectTargets returns up to count writable stores that lack segment. It prefers those with the fewest failed copies, then those
+// that are copying it, those in a zone without a copy, those with a fast disk, those of its group, and the emptiest.
+func (p *planner) selectTargets(segment *Segment, count int) []*Store {
+	targets := slices.DeleteFunc(slices.Clone(p.stores), func(store *Store) bool {
+		return !store.isWritable() || slices.Contains(segment.holders, store)
+	})
+	used := segment.listHolders((*Store).isRetained)
+	computeRank := func(store *Store) [6]float64 {
+		return [...]float64{
+			float64(store.failures.countRecent(p.now) + segment.failures[store].count), rankLast(!store.isCopying(segment.Range)),
+			rankLast(store.sharesZone(used)), rankLast(store.HasSlowDisk), rankLast(!segment.group.hasStore(store)), float64(store.fullCount),
 		}
 	}
-	computeRank := func(store *Store) int {
-		rank := 2 * (store.failures.countRecent(p.now) + segment.failures[store].count)
-		if store.isCopying(segment.Range) {
-			rank--
-		}
-		return rank
+	count = min(count, len(targets))
+	for range count {
+		best := slices.MinFunc(targets, func(a, b *Store) int {
+			rankA, rankB := computeRank(a), computeRank(b)
+			return slices.Compare(rankA[:], rankB[:])
+		})
+		targets = slices.DeleteFunc(targets, func(store *Store) bool { return store == best })
+		used = append(used, best)
 	}
-	slices.SortStableFunc(targets, func(a, b *Store) int { return computeRank(a) - computeRank(b) })
-	return targets
+	return used[len(used)-count:]
 }
 
 func (s *Store) isCopying(ledgers chain.Range) bool {
@@ -71,19 +78,23 @@ func (s *Store) canStartCopy(now time.Time, segment *Segment) bool {
 	return !isPending && len(s.copies) < maxCopiesInFlight && !segment.failures[s].isBackingOff(now)
 }
 
-func (s *Store) startCopy(segment *Segment) Action {
-	s.copies[segment.Range] = time.Time{}
-	return Action{Kind: Copy, Store: s, Range: segment.Range, Sources: segment.listSources()}
+// startCopy asks store for segment. The holders take turns as the first source.
+func (p *planner) startCopy(store *Store, segment *Segment) Action {
+	store.copies[segment.Range] = time.Time{}
+	holders := segment.listHolders((*Store).isConnected)
+	slices.SortStableFunc(holders, func(a, b *Store) int {
+		return cmp.Or(cmp.Compare(rankLast(a.isSlowSource()), rankLast(b.isSlowSource())), cmp.Compare(a.lastSourceTurn, b.lastSourceTurn))
+	})
+	p.sourceTurn++
+	holders[0].lastSourceTurn = p.sourceTurn
+	action := Action{Kind: Copy, Store: store, Range: segment.Range}
+	for _, holder := range holders {
+		action.Sources = append(action.Sources, holder.Member)
+	}
+	return action
 }
 
-func (s *Segment) listSources() (sources []protocol.Member) {
-	for _, store := range s.holders {
-		if store.Condition == Connected {
-			sources = append(sources, store.Member)
-		}
-	}
-	return sources
-}
+func (s *Store) isSlowSource() bool { return s.isInaccessible || s.HasSlowDisk }
 
 // EndCopy records that store has stopped copying ledgers. Unless AddCopy has recorded the
 // segment or does so soon, Plan tries again after a backoff. It returns false if the copy was not in flight.
@@ -105,7 +116,10 @@ func (t *Table) EndCopy(now time.Time, store *Store, ledgers chain.Range) bool {
 // AwaitsCopy reports whether the segment of ledgers still lacks a replica, or is being moved to store.
 func (t *Table) AwaitsCopy(store *Store, ledgers chain.Range) bool {
 	segment := t.GetSegment(ledgers)
-	return segment != nil && !store.Draining && (segment.countCopies().retained < t.replicas || t.balancer.isMoving(store, ledgers))
+	if segment == nil || store.Draining {
+		return false
+	}
+	return segment.countCopies().retained < t.replicas || segment.group.hasStore(store) && !segment.isPlaced()
 }
 
 // reviseCopies frees the slots of failed copies, and cancels the copies that are no longer needed.

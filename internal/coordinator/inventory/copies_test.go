@@ -14,10 +14,11 @@ const planInterval = 50 * time.Millisecond
 // newTableWithLostStore places two replicas of each segment as workers do, and loses the first store.
 func newTableWithLostStore(storeCount, segmentCount int) (*Table, []*Store, chain.Sequence) {
 	table, stores := newTestTable(storeCount)
-	finder := planner{Table: table, storeList: table.ListStores()}
 	for index := range segmentCount {
-		ranked := protocol.RankStores(finder.storeList, uint64(index))
-		addCopies(table, table.size.Range(index), finder.findStore(ranked[0]), finder.findStore(ranked[1]))
+		ranked := protocol.RankStores(table.ListStores(), uint64(index))
+		addCopies(table, table.size.Range(index), slices.DeleteFunc(slices.Clone(stores), func(store *Store) bool {
+			return !slices.Contains(ranked[:2], store.Member)
+		})...)
 	}
 	table.SetCondition(stores[0], Lost)
 	return table, stores, table.size.Range(segmentCount - 1).Last
@@ -25,27 +26,27 @@ func newTableWithLostStore(storeCount, segmentCount int) (*Table, []*Store, chai
 
 func TestSlowCopiesStayWithinTheLimitAndRestoreEveryReplica(t *testing.T) {
 	const copyDuration = 1600 * time.Millisecond // of 160 MB at 100 MB/s
-	table, stores, watermark := newTableWithLostStore(8, 8000)
-	queues, copyCount := map[*Store][]chain.Range{}, 0
-	for now := laterTime; table.CountUnderReplicated() > 0; now = now.Add(planInterval) {
-		for _, action := range table.Plan(now, watermark) {
+	n := newTestNode(t, 12, 3)
+	n.upload(1200)
+	n.setZoneCondition("zone-0", Lost)
+	missingCount := n.CountUnderReplicated()
+	queues := map[*Store][]chain.Range{}
+	for now := laterTime; n.CountUnderReplicated() > 0; now = now.Add(copyDuration / 2) {
+		for _, action := range slices.DeleteFunc(n.Plan(now, n.reported), func(action Action) bool { return action.Kind != Copy }) {
 			if queues[action.Store] = append(queues[action.Store], action.Range); len(queues[action.Store]) > maxCopiesInFlight {
 				t.Fatalf("queue of %s after %v: expected at most %d copies, actual more", action.Store.Name, now.Sub(laterTime), maxCopiesInFlight)
 			}
-			copyCount++
 		}
 		for store, queue := range queues {
 			if len(queue) > 0 && now.Sub(laterTime)%copyDuration == 0 {
-				addCopies(table, queue[0], store)
+				addCopies(n.Table, queue[0], store)
 				queues[store] = queue[1:]
 			}
 		}
-		if limit := copyDuration * time.Duration(stores[0].SegmentCount) / 5; now.Sub(laterTime) > limit {
-			t.Fatalf("expected all replicas within %v, actual %d missing", limit, table.CountUnderReplicated())
+		// The four stores that have lost their partners are the only sources.
+		if limit := copyDuration * time.Duration(missingCount) / 4 * 9 / 8; now.Sub(laterTime) > limit {
+			t.Fatalf("expected all replicas within %v, actual %d missing", limit, n.CountUnderReplicated())
 		}
-	}
-	if copyCount != stores[0].SegmentCount {
-		t.Fatalf("copies: expected %d, actual %d", stores[0].SegmentCount, copyCount)
 	}
 }
 
@@ -142,24 +143,4 @@ func TestFailingStoreIsUsedOnlyUntilAnotherReturns(t *testing.T) {
 	requireActions(t, table.Plan(now, 0), "copy 256..511 store-2")
 	addCopies(table, fullRange, stores[2])
 	requireActions(t, table.Plan(now, 0), "cancel 256..511 store-1")
-}
-
-func TestFailingReceiverDoesNotStopTheMovesToAnother(t *testing.T) {
-	table, stores := newTestTable(4)
-	for index := range 100 {
-		addCopies(table, table.size.Range(index), stores[0], stores[1])
-	}
-	for step := range 100 {
-		now := laterTime.Add(time.Duration(step) * planInterval)
-		for _, action := range table.PlanMoves(now, table.size.Range(99).Last) {
-			if action.Store == stores[2] {
-				table.EndCopy(now, action.Store, action.Range)
-			} else {
-				addCopies(table, action.Range, action.Store)
-			}
-		}
-	}
-	if count := stores[3].SegmentCount; count < 50 {
-		t.Fatalf("segments of the healthy receiver: expected at least 50, actual %d", count)
-	}
 }

@@ -147,6 +147,7 @@ func (t *Table) findUnderReplicated() *roaring.Bitmap {
 		} else {
 			t.underReplicated.Remove(index)
 		}
+		t.countPlacement(index)
 	}
 	t.uncounted.Clear()
 	return t.underReplicated

@@ -1,9 +1,7 @@
 package inventory
 
 import (
-	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -24,6 +22,7 @@ const (
 func (t *Table) SetReported(ledger chain.Sequence) {
 	if ledger > t.reported {
 		t.unsettled.AddRange(uint64(t.size.Index(t.reported+1)), uint64(t.size.Index(ledger))+1)
+		t.uncounted.AddRange(uint64(t.size.Index(t.reported+1)), uint64(t.size.Index(ledger))+1)
 		t.reported = ledger
 	}
 }
@@ -44,7 +43,7 @@ func (t *Table) EndVerification(now time.Time, store *Store, ledgers chain.Range
 	for _, other := range t.getSegments(index) { // A chain of short segments is verified as a whole.
 		other.verificationTime = now
 	}
-	t.verified.AddInt(index)
+	t.completed.AddInt(index)
 }
 
 // releaseVerificationSlots ends the backoffs that have passed.
@@ -59,23 +58,21 @@ func (s *Store) isVerifying(ledgers chain.Range) bool {
 	return isPending && retryTime.IsZero()
 }
 
-// selectKeepers returns the connected holders that are not draining, in the order in which they keep their copy:
-// those that verify it or have done so, and then those with the fewest full segments.
-// Those with a failing disk follow, and inaccessible ones are last.
+// selectKeepers returns the connected holders that are not draining, in the order in which they keep their copy: those
+// of the segment's group, those in another zone than the earlier ones, those that verify it or have done so, and then those with the
+// fewest full segments. Those with a failing disk follow, and inaccessible ones are last.
 func (s *Segment) selectKeepers() []*Store {
-	getRank := func(store *Store) int {
-		switch {
-		case store.isInaccessible:
-			return math.MaxInt
-		case store.HasFailingDisk:
-			return math.MaxInt - 1
-		case store.isVerifying(s.Range) || slices.Contains(s.verifiers, store):
-			return -1
+	keepers := s.listHolders(func(store *Store) bool { return store.Condition == Connected && !store.Draining })
+	for index := range keepers {
+		computeRank := func(store *Store) []float64 {
+			isVerifier := store.isVerifying(s.Range) || slices.Contains(s.verifiers, store)
+			return []float64{
+				rankLast(store.isInaccessible), rankLast(store.HasFailingDisk), rankLast(!s.group.hasStore(store)),
+				rankLast(store.sharesZone(keepers[:index])), rankLast(!isVerifier), float64(store.fullCount),
+			}
 		}
-		return store.fullCount
+		slices.SortStableFunc(keepers[index:], func(a, b *Store) int { return slices.Compare(computeRank(a), computeRank(b)) })
 	}
-	keepers := slices.DeleteFunc(slices.Clone(s.holders), func(store *Store) bool { return store.Condition != Connected || store.Draining })
-	slices.SortStableFunc(keepers, func(a, b *Store) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return keepers
 }
 
@@ -143,6 +140,10 @@ func (p *planner) deleteSuperseded(index int) (waiting []*Segment) {
 // deleteSurplus deletes the copies beyond the replicas. It returns false while those are being verified.
 func (p *planner) deleteSurplus(segment *Segment) bool {
 	keepers := segment.selectKeepers()
+	// Invariant 12: the only copy in another zone stays, even on a failing disk.
+	if p.replicas > 1 && areInOneZone(keepers[:p.replicas]) && !areInOneZone(keepers) {
+		return false
+	}
 	if keepers[p.replicas-1].isInaccessible || !p.verifyCopies(p.replicas, segment) {
 		return false
 	}

@@ -59,7 +59,6 @@ func TestInaccessibleStoreTakesOverNoCopy(t *testing.T) {
 	}
 	addCopies(table, fullRange, stores[1])
 	table.SetInaccessible(stores[1], true)
-	requireActions(t, table.PlanMoves(laterTime, table.size.Range(31).Last))
 	requireActions(t, planVerified(table, laterTime, 0), "delete 256..511 store-1")
 
 	table.SetUsage(stores[0], true, false)

@@ -42,19 +42,22 @@ type Action struct {
 // connected stores have just verified all replicas of its replacement. While a store is Unknown,
 // ranges up to watermark are not copied, since it probably holds them.
 func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
+	t.updateGroups()
 	cancellations := t.reviseCopies(now)
 	t.releaseVerificationSlots(now)
-	planner := planner{Table: t, now: now, watermark: watermark, storeList: t.ListStores()}
+	planner := planner{Table: t, now: now, watermark: watermark}
+	planner.updateReceivers()
 	if t.HasUnknownStore() {
 		planner.heldThrough = watermark
 	}
-	for index := range roaring.Values(t.verified) {
+	for index := range roaring.Values(t.completed) {
 		planner.planRange(int(index))
 	}
-	t.verified.Clear()
+	t.completed.Clear()
 	// The watermark waits for the ranges just above it, so a repair of older ones must not take every slot.
 	planner.planRanges(uint32(t.size.Index(watermark+1)), maxUrgentRanges)
 	t.planCursor = planner.planRanges(t.planCursor, maxPlannedRanges)
+	planner.balanceGroups()
 	actions := slices.Concat(cancellations, t.deletions, planner.copies, planner.verifications)
 	t.deletions = nil
 	return actions
@@ -63,10 +66,12 @@ func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
 type planner struct {
 	*Table
 	now                   time.Time
-	storeList             []protocol.StoreInfo
 	heldThrough           chain.Sequence
 	watermark             chain.Sequence
 	copies, verifications []Action
+	meanSegmentBytes      uint64
+	// segmentsPerWeight gives a group's share of the full segments.
+	segmentsPerWeight float64
 }
 
 // planRanges examines up to limit unsettled ranges from the index first. It returns the next such index, or 0.
@@ -96,34 +101,44 @@ func (p *planner) planRange(index int) bool {
 		counts := segment.countCopies()
 		switch {
 		case slices.Contains(superseded, segment):
-		case counts.replicated > p.replicas && !p.keepsSurplus:
-			settled = p.deleteSurplus(segment) && settled
+		case counts.replicated >= p.replicas:
+			settled = p.placeSegment(index, segment, counts.replicated) && settled
 		case counts.retained < p.replicas && counts.readable > 0 && segment.Range.Last > p.heldThrough && p.hasTarget(segment):
 			settled = false
-			if p.now.Sub(segment.addedTime) >= uploadGrace && !p.uploading.ContainsInt(index) {
-				p.planCopies(index, segment, p.replicas-counts.retained)
+			if p.isUploaded(index, segment) {
+				p.planCopies(segment, p.replicas-counts.retained)
 			}
 		}
 	}
 	return settled
 }
 
+// placeSegment moves segment, which has copyCount copies on connected stores, to its group. It deletes the
+// surplus only after every copy of the move. It reports whether nothing is left to do.
+func (p *planner) placeSegment(index int, segment *Segment, copyCount int) bool {
+	if isMoving := p.planMove(index, segment); isMoving {
+		return false
+	}
+	return copyCount == p.replicas || p.keepsSurplus || p.deleteSurplus(segment)
+}
+
+// isUploaded reports whether no more copies of segment are expected from its worker.
+func (p *planner) isUploaded(index int, segment *Segment) bool {
+	return p.now.Sub(segment.addedTime) >= uploadGrace && !p.uploading.ContainsInt(index)
+}
+
 func (p *planner) hasTarget(segment *Segment) bool {
 	return slices.ContainsFunc(p.stores, func(store *Store) bool { return store.isWritable() && !slices.Contains(segment.holders, store) })
 }
 
-func (p *planner) planCopies(index int, segment *Segment, missingCount int) {
+func (p *planner) planCopies(segment *Segment, missingCount int) {
 	if !slices.ContainsFunc(p.stores, func(store *Store) bool { return store.isWritable() && store.canStartCopy(p.now, segment) }) {
 		return
 	}
-	targets := p.rankTargets(index, segment)
-	for _, store := range targets[:min(missingCount, len(targets))] {
+	p.assignGroup(segment, (*Store).isWritable)
+	for _, store := range p.selectTargets(segment, missingCount) {
 		if store.canStartCopy(p.now, segment) {
-			p.copies = append(p.copies, store.startCopy(segment))
+			p.copies = append(p.copies, p.startCopy(store, segment))
 		}
 	}
-}
-
-func (p *planner) findStore(member protocol.Member) *Store {
-	return p.stores[slices.IndexFunc(p.stores, func(store *Store) bool { return store.Name == member.Name })]
 }

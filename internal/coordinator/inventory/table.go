@@ -32,6 +32,7 @@ const (
 // Store is one member. Change its fields only through Table.
 type Store struct {
 	protocol.Member
+	Zone         string
 	Condition    Condition
 	Draining     bool
 	DiskFull     bool
@@ -58,6 +59,15 @@ type Store struct {
 	isInaccessible bool
 	// isLeaving is that of SetLeaving.
 	isLeaving bool
+	// hasConnected is true once the store has been Connected, so that its zone and capacity are known.
+	hasConnected bool
+	// level is the logarithm of its weight. See levelsPerDoubling.
+	level  float64
+	groups []*group
+	// isReceiver is true if segments may move to the store, as of the last Plan.
+	isReceiver bool
+	// lastSourceTurn is the Table.sourceTurn at which it was last the first source of a copy.
+	lastSourceTurn uint64
 }
 
 // Segment is one range that at least one store holds.
@@ -69,6 +79,8 @@ type Segment struct {
 	// HasKnownOrigin is true if a holder has received it from the node's own processes.
 	HasKnownOrigin bool
 
+	// group is the replica group that holds the segment or is copying it, or nil.
+	group     *group
 	holders   []*Store
 	unmarked  []*Store // the holders that wait for MarkStitched
 	addedTime time.Time
@@ -87,15 +99,27 @@ type Table struct {
 	reported     chain.Sequence
 	stores       []*Store
 	ranges       [][]*Segment // by index of the aligned range; ascending by first, then last ledger
+	// fullCount is the number of full segments.
+	fullCount int
+	isSyncing bool
+
+	// home is planned for the stores that are expected to stay, and upload from it for those that are writable now.
+	home, upload groupPlan
+	// groups holds those of both plans, and groupsByKey the same by their stores' names.
+	groups              []*group
+	groupsByKey         map[string]*group
+	hasStoreListChanged bool
+	counts              placementCounts
 
 	changed   *roaring.Bitmap // indexes for TakeChanged
 	unsettled *roaring.Bitmap // indexes that Plan must examine
 	uploading *roaring.Bitmap // see SetUploading
-	verified  *roaring.Bitmap // indexes with a verification that Plan has not seen
+	completed *roaring.Bitmap // indexes with a finished copy or verification that Plan has not seen
 	// drainsToVerify holds the indexes in which a draining store may have the only intact copy.
 	drainsToVerify *roaring.Bitmap
 	// underReplicated is up to date but for the indexes in uncounted.
 	underReplicated, uncounted *roaring.Bitmap
+	sourceTurn                 uint64
 	planCursor                 uint32
 	deletions                  []Action
 	balancer                   balancer
@@ -105,7 +129,8 @@ type Table struct {
 func NewTable(size chain.SegmentSize, replicas int) *Table {
 	return &Table{
 		size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New(), uploading: roaring.New(),
-		underReplicated: roaring.New(), uncounted: roaring.New(), verified: roaring.New(), drainsToVerify: roaring.New(),
+		underReplicated: roaring.New(), uncounted: roaring.New(), completed: roaring.New(), drainsToVerify: roaring.New(),
+		counts: placementCounts{confined: map[string]*roaring.Bitmap{}},
 	}
 }
 
@@ -138,6 +163,7 @@ func (t *Table) SetUploading(uploads []chain.Range) {
 func (t *Table) AddStore(member protocol.Member) *Store {
 	store := &Store{Member: member, copies: map[chain.Range]time.Time{}, verifications: map[chain.Range]time.Time{}}
 	t.stores = append(t.stores, store)
+	t.hasStoreListChanged = true
 	return store
 }
 
@@ -145,6 +171,7 @@ func (t *Table) AddStore(member protocol.Member) *Store {
 func (t *Table) RemoveStore(store *Store) {
 	t.ClearStore(store)
 	t.stores = slices.DeleteFunc(t.stores, func(other *Store) bool { return other == store })
+	t.hasStoreListChanged = true
 	t.markAll()
 }
 
@@ -152,6 +179,7 @@ func (t *Table) RemoveStore(store *Store) {
 func (t *Table) SetCondition(store *Store, condition Condition) {
 	if store.Condition != condition {
 		store.Condition, store.isOverdue, store.failures = condition, false, copyFailures{}
+		store.hasConnected = store.hasConnected || condition == Connected
 		clear(store.copies)
 		clear(store.verifications)
 		t.markAll()
@@ -191,15 +219,6 @@ func (t *Table) SetLeaving(store *Store, isLeaving bool) {
 // No segment then moves to it, and no surplus or drained copy is given up in favor of one of its copies.
 func (t *Table) SetInaccessible(store *Store, isInaccessible bool) {
 	store.isInaccessible = isInaccessible
-}
-
-// ListStores returns the members as other processes see them.
-func (t *Table) ListStores() []protocol.StoreInfo {
-	list := make([]protocol.StoreInfo, len(t.stores))
-	for i, store := range t.stores {
-		list[i] = protocol.StoreInfo{Member: store.Member, Connected: store.Condition == Connected, Writable: store.isWritable(), HasSlowDisk: store.HasSlowDisk}
-	}
-	return list
 }
 
 // HasUnknownStore reports whether a member may hold copies that the table lacks.
@@ -247,6 +266,9 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	offset, found := t.findSegment(ledgers)
 	if !found {
 		t.ranges[index] = slices.Insert(t.ranges[index], offset, &Segment{Range: ledgers, addedTime: now})
+		if t.size.IsFull(ledgers) {
+			t.fullCount++
+		}
 	}
 	segment := t.ranges[index][offset]
 	if segment.Receipt == nil {
@@ -257,6 +279,7 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	_, isCopied := store.copies[ledgers]
 	if isCopied {
 		store.failures = copyFailures{}
+		t.completed.AddInt(index)
 	}
 	if store.Draining {
 		t.drainsToVerify.AddInt(index)
@@ -271,6 +294,10 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 			store.fullCount++
 		}
 		t.markChanged(index)
+		// An upload, a returning store or the substitute for a failing one may make the planned copies needless.
+		if !isCopied || !segment.group.hasStore(store) {
+			t.preferHeldGroup(segment)
+		}
 	}
 	return true
 }
@@ -295,6 +322,10 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 		store.fullCount--
 	}
 	if len(segment.holders) == 0 {
+		t.setGroup(segment, nil)
+		if t.size.IsFull(ledgers) {
+			t.fullCount--
+		}
 		t.ranges[index] = slices.Delete(t.ranges[index], offset, offset+1)
 	}
 	t.markChanged(index)

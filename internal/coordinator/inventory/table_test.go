@@ -52,7 +52,7 @@ func planVerified(table *Table, now time.Time, watermark chain.Sequence) []Actio
 		}
 		return action.Kind == Verify
 	})
-	if table.verified.IsEmpty() {
+	if table.completed.IsEmpty() {
 		return actions
 	}
 	return append(actions, planVerified(table, now, watermark)...)

@@ -28,6 +28,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		s.addRanges(status)
 		s.addWorkers(status)
 		s.addStores(status)
+		s.addZones(status)
 		s.addMirrors(status)
 	}
 }
@@ -131,6 +132,16 @@ func (s sink) addStores(status *protocol.Status) {
 		labeled.addMetric("store_segments", "Segments on the store.", float64(store.Segments))
 		labeled.addMetric("store_stored_bytes", "Bytes of the segments on the store.", float64(store.StoredBytes))
 		labeled.addMetric("store_free_bytes", "Free bytes on the store's disk.", float64(store.FreeBytes))
+	}
+}
+
+func (s sink) addZones(status *protocol.Status) {
+	placement := status.Placement
+	s.addMetric("misplaced_segments", "Stitched segments whose holders are not one replica group.", float64(placement.SegmentsMisplaced))
+	s.addMetric("zone_sharing_segments", "Stitched segments with two copies in one zone.", float64(placement.SegmentsSharingZone))
+	for _, zone := range status.Zones {
+		labeled := s.withLabel("zone", zone.Name)
+		labeled.addMetric("survives_zone_loss", "1 if queries and the watermark would go on without the zone.", convertBool(zone.SurvivesLoss))
 	}
 }
 

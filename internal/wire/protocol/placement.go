@@ -118,9 +118,9 @@ func rankWritableStores(stores []StoreInfo, key uint64) (ranked []Member) {
 	return ranked
 }
 
-// PreferOtherZones returns ranked with the first store of each zone that has none of used in front. It keeps the order otherwise.
+// SplitByZone returns the first store of ranked in each zone that has none of used, and the others. Both keep their order.
 // A store without a zone shares none.
-func PreferOtherZones(stores []StoreInfo, ranked, used []Member) []Member {
+func SplitByZone(stores []StoreInfo, ranked, used []Member) (preferred, others []Member) {
 	zones := map[string]string{} // by store name
 	for _, store := range stores {
 		zones[store.Name] = store.Zone
@@ -129,7 +129,6 @@ func PreferOtherZones(stores []StoreInfo, ranked, used []Member) []Member {
 	for _, member := range used {
 		isUsed[zones[member.Name]] = true
 	}
-	var preferred, others []Member
 	for _, member := range ranked {
 		zone := zones[member.Name]
 		if zone != "" && isUsed[zone] {
@@ -139,5 +138,5 @@ func PreferOtherZones(stores []StoreInfo, ranked, used []Member) []Member {
 		isUsed[zone] = true
 		preferred = append(preferred, member)
 	}
-	return append(preferred, others...)
+	return preferred, others
 }

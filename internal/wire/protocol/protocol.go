@@ -87,6 +87,8 @@ type Hello struct {
 	FormatVersion int
 	// Name is unique within a role. A new session replaces the one of the same name.
 	Name string
+	// Zone is the process's --zone, or empty.
+	Zone string `json:",omitempty"`
 	// Build is the version of the process's binary, for status.
 	Build string
 	// Identity is that of the data that the process holds, or nil if it holds none.

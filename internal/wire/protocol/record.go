@@ -26,8 +26,10 @@ type Record struct {
 	// Anchors tells which of the coordinators' saved anchors are valid.
 	Anchors AnchorScope `json:",omitzero"`
 	// Stores lists every store that is or was a member. Package consensus maintains the addresses.
-	Stores   []StoreMember
-	Settings NodeSettings `json:",omitzero"`
+	Stores []StoreMember
+	// Groups holds the replica groups to which segments move. It only spares a new leader moves, and is empty if it does not fit.
+	Groups   []RecordedGroup `json:",omitempty"`
+	Settings NodeSettings    `json:",omitzero"`
 }
 
 // Tail describes the stitched ledgers after the last completed aligned range, which have no receipt yet.
@@ -69,6 +71,8 @@ const (
 type StoreMember struct {
 	Member
 	State MemberState
+	// IsReplaced is true while the store is absent, and the others have all replicas without it. A cold start then stops waiting for it.
+	IsReplaced bool `json:",omitempty"`
 }
 
 // FindStore returns the element of r.Stores with the given name, or nil.
@@ -84,4 +88,11 @@ func (r *Record) FindStore(name string) *StoreMember {
 func (r *Record) IsMember(name string) bool {
 	store := r.FindStore(name)
 	return store != nil && store.State != MemberRemoved
+}
+
+// RecordedGroup is a replica group of the Record. It is short, because a node has about as many groups as stores.
+type RecordedGroup struct {
+	// Stores holds indexes into Record.Stores, which only grows.
+	Stores []int `json:"S"`
+	Weight int   `json:"W"`
 }

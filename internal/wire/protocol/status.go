@@ -61,10 +61,34 @@ type Status struct {
 	LostLeases   []LostLease         `json:"lost_leases"`
 	Coordinators []CoordinatorStatus `json:"coordinators"`
 	// Voters names the members that vote on the record, as in "store s1" and "coordinator c2".
-	Voters   []string       `json:"voters"`
-	Settings SettingsStatus `json:"settings"`
+	Voters []string `json:"voters"`
+	// Zones lists the zones of the stores and coordinators by name. It is empty if none has a --zone.
+	Zones     []ZoneStatus    `json:"zones"`
+	Placement PlacementStatus `json:"placement"`
+	Settings  SettingsStatus  `json:"settings"`
 	// SettingsDifferences describes how the leader's configuration differs from the node's settings.
 	SettingsDifferences []string `json:"settings_differences"`
+}
+
+// ZoneStatus is one zone. Its counts are of connected members.
+type ZoneStatus struct {
+	Name         string `json:"name"`
+	Stores       int    `json:"stores"`
+	Coordinators int    `json:"coordinators"`
+	Voters       int    `json:"voters"`
+	// SurvivesLoss is true if the node would answer every query and advance its watermark without the zone.
+	SurvivesLoss bool `json:"survives_loss"`
+	// Risks says why it would not.
+	Risks []string `json:"risks"`
+}
+
+// PlacementStatus describes where the copies of the segments up to the watermark are.
+type PlacementStatus struct {
+	Groups int `json:"groups"` // the number of replica groups
+	// SegmentsMisplaced counts those whose holders are not exactly one replica group.
+	SegmentsMisplaced int `json:"segments_misplaced"`
+	// SegmentsSharingZone counts those with two copies in one zone.
+	SegmentsSharingZone int `json:"segments_sharing_zone"`
 }
 
 // LostLease is a lease that its worker did not finish.
@@ -78,6 +102,7 @@ type LostLease struct {
 // CoordinatorStatus is one coordinator, as the leader sees it.
 type CoordinatorStatus struct {
 	Name      string `json:"name"`
+	Zone      string `json:"zone,omitempty"`
 	Version   string `json:"version"` // empty if unknown
 	Connected bool   `json:"connected"`
 }
@@ -135,6 +160,7 @@ type MirrorStatus struct {
 // WorkerStatus is one connected worker.
 type WorkerStatus struct {
 	Name    string        `json:"name"`
+	Zone    string        `json:"zone,omitempty"`
 	Version string        `json:"version"`
 	Leases  []LeaseStatus `json:"leases"` // empty if the worker is idle
 }
@@ -152,7 +178,8 @@ type LeaseStatus struct {
 type StoreStatus struct {
 	Name        string `json:"name"`
 	Address     string `json:"address"`
-	Version     string `json:"version"` // empty if unknown
+	Zone        string `json:"zone,omitempty"` // empty without --zone, or if this leader has not heard the store
+	Version     string `json:"version"`        // empty if unknown
 	Connected   bool   `json:"connected"`
 	Waiting     bool   `json:"waiting,omitempty"` // not a member: it joins after 'store add'
 	Draining    bool   `json:"draining"`

@@ -43,7 +43,8 @@ func rankReadableStores(stores []protocol.StoreInfo, key uint64) []protocol.Memb
 		readable[i].Writable = store.Connected || store.Writable
 		readable[i].HasSlowDisk = false
 	}
-	return protocol.PreferOtherZones(stores, protocol.RankStores(readable, key), nil)
+	preferred, others := protocol.SplitByZone(stores, protocol.RankStores(readable, key), nil)
+	return append(preferred, others...)
 }
 
 func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, key uint64, path string, consume func(io.Reader) error) error {

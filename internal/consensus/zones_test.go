@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+// assignZones restarts the members in the zones that the letters of storeZones and coordinatorZones name.
+func (c *testCluster) assignZones(storeZones, coordinatorZones string) {
+	c.zones = map[string]string{}
+	for index, name := range c.listAll() {
+		c.zones[name] = string((coordinatorZones + storeZones)[index])
+	}
+	c.restart(c.listAll()...)
+	c.waitForQuorum(10*time.Second, c.listAll()...)
+	time.Sleep(10 * time.Second)
+}
+
+func (c *testCluster) listZone(zone string) []string {
+	return slices.DeleteFunc(c.listAll(), func(name string) bool { return c.zones[name] != zone })
+}
+
+func TestNoZoneHasAMajorityOfTheVoters(t *testing.T) {
+	for storeZones, expected := range map[string]string{
+		"aaabbbccc": "[store s0 store s1 store s3 store s4 store s6]",
+		"aaaabc":    "[store s0 store s4 store s5]",
+		"aaabbb":    "[coordinator c2 store s0 store s3]",
+	} {
+		t.Run(storeZones, func(t *testing.T) {
+			runCluster(t, len(storeZones), 3, func(c *testCluster) {
+				c.assignZones(storeZones, "abc")
+				if actual := fmt.Sprint(c.getStatus("c0").Voters); actual != expected {
+					t.Fatalf("voters: expected %s, actual %s", expected, actual)
+				}
+				for _, zone := range []string{"a", "b", "c"} {
+					lost := c.listZone(zone)
+					c.kill(lost...)
+					c.waitForQuorum(4*time.Second, c.listOthers(lost...)...)
+					c.start(lost...)
+					time.Sleep(10 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestColdStartWaitsForAnAbsentStoreOnlyUntilItIsReplaced(t *testing.T) {
+	runCluster(t, 6, 3, func(c *testCluster) {
+		c.assignZones("abcabc", "abc")
+		lost := c.listZone("c")
+		others := c.listOthers(lost...)
+		c.kill(lost...)
+		c.mustUpdate("c0", func(record *protocol.Record) { record.FindStore("s2").IsReplaced = true })
+		time.Sleep(2 * absenceTimeout)
+		c.restart(others...)
+		c.expectUnavailable("c0", "waiting for store s5:")
+
+		c.start("s5")
+		c.waitForQuorum(10*time.Second, "s5")
+		c.kill("s5")
+		c.mustUpdate("c0", func(record *protocol.Record) { record.FindStore("s5").IsReplaced = true })
+		c.setWatermark("c0", 7)
+		time.Sleep(2 * absenceTimeout)
+		for range 2 {
+			c.restart(others...)
+			c.expectWatermark(7, 10*time.Second, others...)
+		}
+
+		// A store that returns may hold a later State again, whatever the record says.
+		c.start("s2")
+		c.expectWatermark(7, 10*time.Second, "s2")
+		c.kill("s2")
+		c.restart(others...)
+		c.expectUnavailable("c0", "waiting for store s2:")
+	})
+}

@@ -1,0 +1,253 @@
+package inventory
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"ledgersync/internal/coordinator/placement"
+	"ledgersync/internal/wire/protocol"
+)
+
+// A store's weight is a power of 2^(1/levelsPerDoubling) times the median, so that nearly equal disks form equal groups.
+const (
+	levelsPerDoubling = 3
+	maxLevel          = 6 * levelsPerDoubling
+	// levelHysteresis is how far the capacity must be from the present level to change it. Free space fluctuates.
+	levelHysteresis = 0.8
+)
+
+// group is a replica group. It is a home group, in which segments stay, or a temporary one, which takes new
+// segments while a store of a home group is not writable.
+type group struct {
+	stores []*Store
+	// weight is 0 for a temporary group, and uploadWeight for a home group with a store that is not writable.
+	weight, uploadWeight int
+	// fullCount is the number of full segments whose Segment.group this is.
+	fullCount int
+}
+
+// groupPlan is the result of placement.PlanGroups, with its input.
+type groupPlan struct {
+	stores   []placement.Store
+	replicas int
+	groups   []placement.Group
+}
+
+// RestoreGroups sets the home groups to those of an earlier leader. It must precede the first inventory.
+func (t *Table) RestoreGroups(groups []placement.Group) { t.home = groupPlan{groups: groups} }
+
+// GetHomeGroups returns the groups to which segments move. The result must not be modified.
+func (t *Table) GetHomeGroups() []placement.Group { return t.home.groups }
+
+// SetZone sets the zone of store.
+func (t *Table) SetZone(store *Store, zone string) {
+	if store.Zone != zone {
+		store.Zone = zone
+		t.markAll()
+	}
+}
+
+// ListStores returns the members as other processes see them.
+func (t *Table) ListStores() []protocol.StoreInfo {
+	t.updateGroups()
+	list := make([]protocol.StoreInfo, len(t.stores))
+	for i, store := range t.stores {
+		list[i] = protocol.StoreInfo{
+			Member: store.Member, Connected: store.Condition == Connected, Writable: store.isWritable(), HasSlowDisk: store.HasSlowDisk,
+			Zone: store.Zone,
+		}
+	}
+	for index, g := range t.groups {
+		for _, store := range g.stores {
+			info := &list[slices.Index(t.stores, store)]
+			info.Groups = append(info.Groups, protocol.GroupMembership{Index: index, Weight: g.uploadWeight})
+		}
+	}
+	return list
+}
+
+// updateGroups plans the groups again if a store has come or gone, or has changed its zone, its capacity or its writability.
+func (t *Table) updateGroups() {
+	t.updateLevels()
+	homeStores := t.listPlacementStores(func(store *Store) bool { return store.hasConnected && store.Condition != Lost && !store.Draining })
+	// The capacity of an Unknown store is not known, so the groups of the last leader stand.
+	hasHomeChanged := !t.HasUnknownStore() && !t.home.hasInput(homeStores, t.replicas)
+	if hasHomeChanged {
+		t.home = groupPlan{homeStores, t.replicas, placement.PlanGroups(homeStores, t.replicas, t.home.groups)}
+	}
+	writableStores := t.listPlacementStores((*Store).isWritable)
+	if !hasHomeChanged && !t.hasStoreListChanged && t.upload.hasInput(writableStores, t.replicas) {
+		return
+	}
+	t.hasStoreListChanged = false
+	t.upload = t.home
+	if !t.home.hasInput(writableStores, t.replicas) {
+		t.upload = groupPlan{writableStores, t.replicas, placement.PlanGroups(writableStores, t.replicas, t.home.groups)}
+	}
+	t.rebuildGroups()
+}
+
+func (p *groupPlan) hasInput(stores []placement.Store, replicas int) bool {
+	return p.replicas == replicas && slices.Equal(p.stores, stores)
+}
+
+// updateLevels follows the capacities of the connected stores.
+func (t *Table) updateLevels() {
+	getCapacity := func(store *Store) float64 { return float64(store.StoredBytes) + float64(store.FreeBytes) }
+	var capacities []float64
+	for _, store := range t.stores {
+		if store.hasConnected && getCapacity(store) > 0 {
+			capacities = append(capacities, getCapacity(store))
+		}
+	}
+	slices.Sort(capacities)
+	for _, store := range t.stores {
+		if store.Condition != Connected || getCapacity(store) == 0 {
+			continue
+		}
+		level := levelsPerDoubling * math.Log2(getCapacity(store)/capacities[len(capacities)/2])
+		if math.Abs(level-store.level) > levelHysteresis {
+			store.level = min(max(math.Round(level), -maxLevel), maxLevel)
+		}
+	}
+}
+
+func (t *Table) listPlacementStores(isListed func(*Store) bool) (stores []placement.Store) {
+	for _, store := range t.stores {
+		if isListed(store) {
+			weight := int(placement.MedianWeight * math.Exp2(store.level/levelsPerDoubling))
+			stores = append(stores, placement.Store{Name: store.Name, Zone: store.Zone, Weight: weight})
+		}
+	}
+	return stores
+}
+
+// rebuildGroups makes t.groups and the segments' groups agree with the two plans. A group that remains keeps its segments.
+func (t *Table) rebuildGroups() {
+	storesByName := map[string]*Store{}
+	for _, store := range t.stores {
+		storesByName[store.Name] = store
+		store.groups = nil
+	}
+	previous := t.groupsByKey
+	t.groups = nil
+	t.groupsByKey = map[string]*group{}
+	for index, planned := range slices.Concat(t.home.groups, t.upload.groups) {
+		stores := make([]*Store, len(planned.Names))
+		for offset, name := range planned.Names {
+			stores[offset] = storesByName[name]
+		}
+		// The groups of the last leader may be out of date.
+		if len(stores) != t.replicas || slices.Contains(stores, nil) {
+			continue
+		}
+		g := t.addGroup(strings.Join(planned.Names, "\x00"), stores, previous)
+		if index < len(t.home.groups) {
+			g.weight = planned.Weight
+		} else {
+			g.uploadWeight = planned.Weight
+		}
+	}
+	for key, g := range previous {
+		if t.groupsByKey[key] != g {
+			g.stores = nil
+		}
+	}
+	for _, segments := range t.ranges {
+		for _, segment := range segments {
+			if segment.group != nil && segment.group.stores == nil {
+				t.setGroup(segment, nil)
+			}
+			t.preferHeldGroup(segment)
+		}
+	}
+	t.markPlacementChanged()
+}
+
+// addGroup returns the group of stores, which it takes from previous if it is there.
+func (t *Table) addGroup(key string, stores []*Store, previous map[string]*group) *group {
+	if g := t.groupsByKey[key]; g != nil {
+		return g
+	}
+	g := previous[key]
+	if g == nil {
+		g = new(group)
+	}
+	*g = group{stores: stores, fullCount: g.fullCount}
+	t.groups = append(t.groups, g)
+	t.groupsByKey[key] = g
+	for _, store := range stores {
+		store.groups = append(store.groups, g)
+	}
+	return g
+}
+
+func (t *Table) markPlacementChanged() {
+	for _, indexes := range []*roaring.Bitmap{t.unsettled, t.uncounted} {
+		indexes.AddRange(0, uint64(len(t.ranges)))
+	}
+}
+
+// setGroup sets the group in which segment is or will be. g may be nil.
+func (t *Table) setGroup(segment *Segment, g *group) {
+	if t.size.IsFull(segment.Range) {
+		if segment.group != nil {
+			segment.group.fullCount--
+		}
+		if g != nil {
+			g.fullCount++
+		}
+	}
+	segment.group = g
+}
+
+// preferHeldGroup ends the move or the repair of segment if another group holds it already.
+func (t *Table) preferHeldGroup(segment *Segment) {
+	if segment.isPlaced() {
+		return
+	}
+	if held := segment.findHeldGroup(); held != nil {
+		t.setGroup(segment, held)
+	}
+}
+
+// findHeldGroup returns a group whose stores all hold the segment, a home group if there is one, or nil.
+func (s *Segment) findHeldGroup() (held *group) {
+	for _, store := range s.holders {
+		for _, g := range store.groups {
+			if g.countMissing(s) == 0 && (held == nil || held.weight == 0) {
+				held = g
+			}
+		}
+	}
+	return held
+}
+
+// countMissing returns the number of the group's stores that lack segment.
+func (g *group) countMissing(segment *Segment) (count int) {
+	for _, store := range g.stores {
+		if !slices.Contains(segment.holders, store) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasStore is false for a nil g.
+func (g *group) hasStore(store *Store) bool { return g != nil && slices.Contains(g.stores, store) }
+
+// isPlaced reports whether every store of the segment's group holds it.
+func (s *Segment) isPlaced() bool { return s.group != nil && s.group.countMissing(s) == 0 }
+
+// sharesZone reports whether one of others is in the zone of s. A store without a zone shares none.
+func (s *Store) sharesZone(others []*Store) bool {
+	return s.Zone != "" && slices.ContainsFunc(others, func(other *Store) bool { return other != s && other.Zone == s.Zone })
+}
+
+// areInOneZone reports whether the loss of one zone would take all of stores.
+func areInOneZone(stores []*Store) bool {
+	return len(stores) > 0 && stores[0].Zone != "" && !slices.ContainsFunc(stores, func(s *Store) bool { return s.Zone != stores[0].Zone })
+}
