@@ -44,6 +44,8 @@ const (
 // Spec describes a local cluster.
 type Spec struct {
 	Coordinators int
+	// Zones, unless it is 0, is the number of zones to which the processes of each role are assigned in turn.
+	Zones int
 	// Node holds the counts of stores and workers. Anchors replaces its trusted hashes.
 	Node    config.Node
 	Anchors []chain.Anchor
@@ -65,6 +67,17 @@ type Spec struct {
 	storeIndexes  []int
 	drainedStores []string
 }
+
+// GetZone returns the --zone of the process with the given index within its role, or "".
+func (s *Spec) GetZone(index int) string {
+	if s.Zones == 0 {
+		return ""
+	}
+	return FormatZone(index % s.Zones)
+}
+
+// FormatZone returns the name of the zone with the given index.
+func FormatZone(index int) string { return "zone-" + strconv.Itoa(index) }
 
 // Cluster is a set of processes. Its exported fields do not change.
 type Cluster struct {
@@ -227,7 +240,7 @@ func (c *Cluster) addProcess(role string, index int, command ...string) (*Proces
 	}
 	name := getProcessName(role, index)
 	process := &Process{
-		Name: name, Role: role, AdminAddress: admin.String(),
+		Name: name, Role: role, Zone: c.spec.GetZone(index), AdminAddress: admin.String(),
 		Directory: c.directory.getPath(name),
 		LogPath:   c.directory.getPath(filepath.Join(LogDirectoryName, name+".log")),
 		files:     c.files[:1],
@@ -241,6 +254,9 @@ func (c *Cluster) addProcess(role string, index int, command ...string) (*Proces
 	process.arguments = slices.Concat([]string{c.executable}, command, []string{
 		"--data", process.Directory, "--secret-file", c.directory.getPath(config.SecretFileName), "--admin-listen", process.AdminAddress,
 	})
+	if process.Zone != "" {
+		process.arguments = append(process.arguments, "--zone", process.Zone)
+	}
 	process.environment = slices.Concat(listChildVariables(), c.spec.Environment, c.spec.RoleEnvironment[role])
 	c.Processes = append(c.Processes, process)
 	return process, nil

@@ -46,6 +46,7 @@ type Exit struct {
 
 // Process is one supervised child. Its methods are safe for concurrent use.
 type Process struct {
+	Zone       string // empty without Spec.Zones
 	Name, Role string
 	Directory  string
 	LogPath    string

@@ -20,6 +20,7 @@ var faultDrawers = map[string]func(*drawer){
 	"store-reads":  func(d *drawer) { d.drawLastingFault(scenario.ActionFailReads, scenario.RoleStore) },
 	"worker":       (*drawer).drawFailingWorker,
 	"one-way":      (*drawer).drawLastingPartition,
+	"zone":         (*drawer).drawZoneFaults,
 	"source":       (*drawer).drawDegradedMirror,
 	"restore": func(d *drawer) {
 		d.drawClone(choose(d, scenario.CloneFromS3, scenario.CloneFromS3, scenario.CloneFromS3, scenario.CloneFromBackup))

@@ -106,6 +106,7 @@ type ViolationKind string
 
 // Kinds of violations.
 const (
+	ViolationWrongPlacement    ViolationKind = "wrong_placement"
 	ViolationGap               ViolationKind = "gap"
 	ViolationDuplicate         ViolationKind = "duplicate"
 	ViolationWrongBytes        ViolationKind = "wrong_bytes"

@@ -64,6 +64,7 @@ type Cluster interface {
 type Process struct {
 	// Name is the role, a hyphen and an index.
 	Name, Role string
+	Zone       string // empty without zones
 	// Directory is a path in the file system of GetFS.
 	Directory string
 	// BucketDirectory holds the buckets of a store or worker. They are mapped into memory, so it is always a real directory.

@@ -14,11 +14,7 @@ func (r *run) checkAvailability(history []*checker.Operation) {
 		if fault.targets == nil {
 			continue
 		}
-		disturbance := checker.Disturbance{Start: fault.firedAt, End: fault.returnedAt}
-		for _, target := range fault.targets {
-			disturbance.Endpoints = append(disturbance.Endpoints, "http://"+target.QueryAddress)
-		}
-		disturbances = append(disturbances, disturbance)
+		disturbances = append(disturbances, fault.getDisturbance())
 	}
 	duration, operation := checker.MeasureUnavailability(history, disturbances)
 	r.report.UnavailableSeconds = duration.Seconds()
@@ -27,6 +23,14 @@ func (r *run) checkAvailability(history []*checker.Operation) {
 		r.report.addViolation(checker.ViolationUnavailable, "queries were unavailable for %v after a fault, expected at most %d ms: %s: %s",
 			duration.Round(time.Millisecond), *bound, operation, operation.Detail)
 	}
+}
+
+func (f *plannedFault) getDisturbance() checker.Disturbance {
+	disturbance := checker.Disturbance{Start: f.firedAt, End: f.returnedAt}
+	for _, target := range f.targets {
+		disturbance.Endpoints = append(disturbance.Endpoints, "http://"+target.QueryAddress)
+	}
+	return disturbance
 }
 
 // measureLag records the age of the ledger after the watermark, from the first status that is synced.

@@ -52,6 +52,8 @@ type plannedFault struct {
 	workersWithoutWrites []*Process
 	// storesWithoutIdentity holds the targets of scenario.ActionFailWrites that had no identity file when it fired.
 	storesWithoutIdentity []*Process
+	// isolatedSegments holds those on the disks of a zone when it was cut off.
+	isolatedSegments []chain.Range
 }
 
 // injector fires the process faults as the sync progresses. One goroutine uses it.
@@ -115,6 +117,7 @@ func (i *injector) applyStatus(ctx context.Context, observation cluster.Observat
 		case fault.targets != nil:
 			fault.measureRecovery(observation.Status)
 			fault.observeBlame(observation.Status)
+			i.measureRestoration(fault, observation.Status)
 		case fault.Action == scenario.ActionRestoreOldDisk && fault.oldDisks == nil:
 			if i.progress >= fault.AtProgress/2 {
 				if err := i.copyDisks(fault); err != nil {
@@ -198,6 +201,9 @@ func (i *injector) rankProcesses(fault *plannedFault, status *protocol.Status) (
 // selectTargets returns nil while too few processes are available, or while a
 // fault of workers would hit only idle ones although work remains.
 func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) []*Process {
+	if fault.Role == scenario.RoleZone {
+		return i.selectZone(fault, status)
+	}
 	priorities, followerName := i.rankProcesses(fault, status)
 	isTemporary := false
 	candidates := slices.DeleteFunc(i.listProcesses(fault.Role), func(process *Process) bool {
@@ -281,6 +287,7 @@ func (i *injector) fire(fault *plannedFault, targets []*Process, status *protoco
 		}
 	}
 	i.recordOutages(fault)
+	fault.recordIsolatedSegments()
 	i.lastEventAt = time.Now()
 	i.printf("%5.1fs  %s %v at %.0f%%", fault.report.Seconds, fault.Action, fault.report.Targets, 100*i.progress)
 	return nil

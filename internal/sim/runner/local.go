@@ -77,7 +77,7 @@ func (localBackend) NewCluster(ctx context.Context, spec ClusterSpec) (Cluster, 
 
 func (c *localCluster) newProcess(child *cluster.Process) *Process {
 	process := &Process{
-		Name: child.Name, Role: child.Role, Directory: child.Directory, QueryAddress: child.QueryAddress,
+		Name: child.Name, Role: child.Role, Zone: child.Zone, Directory: child.Directory, QueryAddress: child.QueryAddress,
 		BucketDirectory: filepath.Join(child.Directory, StoreCacheDirectoryName),
 		Controller:      &localController{child: child, node: c},
 	}
@@ -121,7 +121,11 @@ func (c *localController) StartFault(fault *scenario.ProcessFault) (stop func(),
 		c.isPaused.Store(true)
 		return c.resume, c.child.SendSignal(syscall.SIGSTOP)
 	case scenario.ActionPartition:
-		c.node.partitioner.setDirection(c.child, cmp.Or(fault.Direction, scenario.DirectionBoth))
+		direction := cmp.Or(fault.Direction, scenario.DirectionBoth)
+		if fault.Role == scenario.RoleZone {
+			direction = directionOtherZones
+		}
+		c.node.partitioner.setDirection(c.child, direction)
 		return func() { c.node.partitioner.setDirection(c.child, "") }, nil
 	case scenario.ActionFillDisk:
 		return keepDisksFull(c.child)

@@ -30,6 +30,9 @@ type partitioner struct {
 	processes  []*cluster.Process
 }
 
+// directionOtherZones is the direction of a process in a partitioned zone, whose processes still reach each other.
+const directionOtherZones = "other zones"
+
 // link is one connection through a proxy.
 type link struct {
 	owner *cluster.Process // of the proxied port
@@ -163,16 +166,7 @@ func (p *partitioner) waitUntilOpen(l *link, towardOwner bool) bool {
 		if len(directions) == 0 {
 			return true
 		}
-		caller := p.identifyCaller(l, changedAt)
-		isBlocked := directions[l.owner] == scenario.DirectionAccepted || directions[caller] == scenario.DirectionDialed ||
-			directions[caller] == scenario.DirectionStores && l.owner.Role == cluster.RoleStore
-		sender, receiver := l.owner, caller
-		if towardOwner {
-			sender, receiver = receiver, sender
-		}
-		cannotSend := directions[sender] == scenario.DirectionBoth || directions[sender] == scenario.DirectionOutbound
-		cannotReceive := directions[receiver] == scenario.DirectionBoth || directions[receiver] == scenario.DirectionInbound
-		if sender == receiver || !isBlocked && !cannotSend && !cannotReceive {
+		if !isCut(directions, p.identifyCaller(l, changedAt), l.owner, towardOwner) {
 			return true
 		}
 		select {
@@ -181,6 +175,24 @@ func (p *partitioner) waitUntilOpen(l *link, towardOwner bool) bool {
 			return false
 		}
 	}
+}
+
+// isCut reports whether directions stops one direction of a connection from caller, which is nil unless it has a fault, to owner.
+func isCut(directions map[*cluster.Process]string, caller, owner *cluster.Process, towardOwner bool) bool {
+	if directions[owner] == directionOtherZones || directions[caller] == directionOtherZones {
+		if caller == nil || caller.Zone != owner.Zone {
+			return true
+		}
+	}
+	isBlocked := directions[owner] == scenario.DirectionAccepted || directions[caller] == scenario.DirectionDialed ||
+		directions[caller] == scenario.DirectionStores && owner.Role == cluster.RoleStore
+	sender, receiver := owner, caller
+	if towardOwner {
+		sender, receiver = receiver, sender
+	}
+	cannotSend := directions[sender] == scenario.DirectionBoth || directions[sender] == scenario.DirectionOutbound
+	cannotReceive := directions[receiver] == scenario.DirectionBoth || directions[receiver] == scenario.DirectionInbound
+	return sender != receiver && (isBlocked || cannotSend || cannotReceive)
 }
 
 // identifyCaller returns the process that opened l if it is or was partitioned or held, and otherwise nil.

@@ -79,9 +79,11 @@ type FiredFault struct {
 
 // ProcessFaultResult is when a process fault fired and how the cluster recovered.
 type ProcessFaultResult struct {
-	PlannedProgress float64 `json:"planned_progress"`
-	Progress        float64 `json:"progress"`
-	Seconds         float64 `json:"seconds"`
+	// RestorationSeconds is the time from the fault of a zone until every segment had its replicas in one replica group again.
+	RestorationSeconds float64 `json:"restoration_seconds,omitempty"`
+	PlannedProgress    float64 `json:"planned_progress"`
+	Progress           float64 `json:"progress"`
+	Seconds            float64 `json:"seconds"`
 	// Late is true if the fault was planned for the sync but hit the synced node.
 	Late bool `json:"late,omitempty"`
 	// Overlapped is true if another fault was active before the recovery from this one.

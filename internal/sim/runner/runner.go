@@ -148,7 +148,7 @@ func computeStallTimeout(options *Options) time.Duration {
 func (r *run) newSpec() (ClusterSpec, error) {
 	counts := r.Scenario.Cluster
 	spec := ClusterSpec{Directory: filepath.Join(r.WorkDirectory, nodeDirectoryName), Spec: cluster.Spec{
-		Coordinators: counts.Coordinators, Node: r.Node, Anchors: r.environment.anchors,
+		Coordinators: counts.Coordinators, Zones: counts.Zones, Node: r.Node, Anchors: r.environment.anchors,
 		WorkerMemoryMB: counts.WorkerMemoryMB, Environment: r.Environment,
 	}}
 	spec.Node.Stores, spec.Node.Workers = counts.Stores, counts.Workers
@@ -224,6 +224,10 @@ func (r *run) runCluster(ctx context.Context) error {
 	r.injector.countDataQueries(history)
 	r.checkAvailability(history)
 	r.checkLag()
+	r.checkIsolatedZones(history)
+	if outcome != OutcomeStalled {
+		r.checkZoneCopies(status)
+	}
 	if outcome == OutcomeStalled {
 		r.report.Violations = append(r.report.Violations, checker.CheckHistory(history)...)
 	} else if err := r.checkData(ctx, status, history); err != nil {

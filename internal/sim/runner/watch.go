@@ -217,7 +217,8 @@ func describeActivity(status *protocol.Status) string {
 			}
 		}
 	}
-	return fmt.Sprint(status.Watermark, min(status.Progress.LedgersAnchored, status.Watermark+1), replayedSum, status.Progress.SegmentsUnderReplicated)
+	return fmt.Sprint(status.Watermark, min(status.Progress.LedgersAnchored, status.Watermark+1), replayedSum,
+		status.Progress.SegmentsUnderReplicated, status.Placement.SegmentsMisplaced)
 }
 
 // areProcessesRestored reports whether every store and worker that is expected
@@ -241,7 +242,7 @@ func (w *watch) areProcessesRestored(status *protocol.Status) bool {
 			return false
 		}
 	}
-	return isStoreLost || status.Progress.SegmentsUnderReplicated == 0
+	return (isStoreLost || status.Progress.SegmentsUnderReplicated == 0) && w.injector.isPlacementRestored(status)
 }
 
 func (w *watch) recordFirstOutcome(ctx context.Context, isSynced, isHalted bool) error {

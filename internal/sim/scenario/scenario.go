@@ -119,9 +119,11 @@ func (l *Live) GetCloseInterval() time.Duration {
 
 // Cluster is the number of processes of each role and their limits.
 type Cluster struct {
-	Coordinators                        int     `json:"coordinators"`
-	Stores                              int     `json:"stores"`
-	Workers                             int     `json:"workers"`
+	Coordinators int `json:"coordinators"`
+	Stores       int `json:"stores"`
+	Workers      int `json:"workers"`
+	// Zones, unless it is 0, is the number of zones to which the processes of each role are assigned in turn.
+	Zones                               int     `json:"zones,omitempty"`
 	WorkerMemoryMB                      int     `json:"worker_memory_mb,omitempty"` // 0: the worker's default
 	EmulatedReplayMillisecondsPerLedger float64 `json:"emulated_replay_ms_per_ledger,omitempty"`
 	// EngineFailureFraction is the share of ledgers at which execution fails, so that they are closed from a lake.
@@ -133,10 +135,11 @@ type Cluster struct {
 	StoreTimeoutMilliseconds int    `json:"store_timeout_ms,omitempty"`
 }
 
-// CountProcesses returns the number of processes that a ProcessFault.Role selects from.
+// CountProcesses returns the number of processes that a ProcessFault.Role selects from, or that of the zones.
 func (c *Cluster) CountProcesses(role string) int {
 	return map[string]int{
-		RoleCoordinator: c.Coordinators, RoleStore: c.Stores, RoleWorker: c.Workers, RoleFollower: 1, RoleAll: c.Coordinators + c.Stores + c.Workers,
+		RoleCoordinator: c.Coordinators, RoleStore: c.Stores, RoleWorker: c.Workers, RoleFollower: 1, RoleZone: c.Zones,
+		RoleAll: c.Coordinators + c.Stores + c.Workers,
 	}[role]
 }
 
@@ -201,6 +204,7 @@ const (
 	RoleWorker      = "worker"
 	RoleFollower    = "follower" // the worker that holds the follow lease
 	RoleAll         = "all"      // every process of the cluster, whatever ProcessFault.Count
+	RoleZone        = "zone"     // every process of one zone, and another zone each time
 )
 
 // Values of ProcessFault.Direction: the traffic of the affected processes that a partition stops.

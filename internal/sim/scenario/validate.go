@@ -60,6 +60,7 @@ func (s *Scenario) Validate() error {
 	}
 	checkRange(v, "cluster.stores", s.Cluster.Stores, 1, MaxProcessesPerRole)
 	checkRange(v, "cluster.workers", s.Cluster.Workers, 1, MaxProcessesPerRole)
+	checkRange(v, "cluster.zones", s.Cluster.Zones, 0, MaxProcessesPerRole)
 	checkRange(v, "cluster.worker_memory_mb", s.Cluster.WorkerMemoryMB, 0, 1<<24)
 	checkRange(v, "cluster.emulated_replay_ms_per_ledger", s.Cluster.EmulatedReplayMillisecondsPerLedger, 0, 60_000)
 	checkRange(v, "cluster.store_timeout_ms", s.Cluster.StoreTimeoutMilliseconds, 0, MaxMilliseconds)
@@ -128,7 +129,10 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk,
 		ActionFillDisk, ActionFailWrites, ActionFailReads, ActionFailChunks, ActionFlipBit, ActionDeleteFile,
 		ActionForeignDisk, ActionDrain, ActionCutPower, ActionDelay, ActionSlowDisk, ActionResetConnections)
-	checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker, RoleFollower, RoleAll)
+	checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker, RoleFollower, RoleAll, RoleZone)
+	if f.Role == RoleZone {
+		f.validateZoneFault(v, prefix, counts)
+	}
 	if f.Direction != "" {
 		checkChoice(v, prefix+"direction", f.Direction, DirectionBoth, DirectionInbound, DirectionOutbound, DirectionAccepted, DirectionDialed, DirectionStores)
 		if f.Action != ActionPartition {
@@ -142,13 +146,24 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 	f.validateFile(v, prefix)
 	checkRange(v, prefix+"count", f.Count, 1, counts.CountProcesses(f.Role))
 	for position, index := range f.Indexes {
-		checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker)
+		checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker, RoleZone)
 		checkRange(v, prefix+"indexes", index, 0, counts.CountProcesses(f.Role)-1)
 		if slices.Contains(f.Indexes[:position], index) {
 			v.fail("%sindexes has %d twice", prefix, index)
 		}
 	}
 	f.validateTimes(v, prefix)
+}
+
+func (f *ProcessFault) validateZoneFault(v *validator, prefix string, counts *Cluster) {
+	if counts.Zones < 2 {
+		v.fail("%srole=%q needs a cluster.zones of at least 2, which is %d", prefix, RoleZone, counts.Zones)
+	}
+	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionCutPower, ActionPause, ActionPartition)
+	checkChoice(v, prefix+"direction", cmp.Or(f.Direction, DirectionBoth), DirectionBoth)
+	if max(f.Count, len(f.Indexes)) > 1 || f.Stage != "" {
+		v.fail("%srole=%q expects one zone and no stage", prefix, RoleZone)
+	}
 }
 
 func (f *ProcessFault) isFileAction() bool {

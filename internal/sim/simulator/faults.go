@@ -62,6 +62,9 @@ func (h *host) StartFault(fault *scenario.ProcessFault) (stop func(), err error)
 		running.sockets.Freeze()
 		return running.sockets.Thaw, nil
 	case scenario.ActionPartition:
+		if fault.Role == scenario.RoleZone {
+			return network.Partition(self, h.listOtherZones()), nil
+		}
 		return h.startPartition(fault.Direction), nil
 	case scenario.ActionDelay:
 		return joinStops(network.AddDelay(self, all, delay), network.AddDelay(all, self, delay)), nil
@@ -94,6 +97,16 @@ func joinStops(first, second func()) (stop func()) {
 		first()
 		second()
 	}
+}
+
+// listOtherZones returns the names of the hosts outside the zone of h.
+func (h *host) listOtherZones() (names []string) {
+	for _, other := range h.node.hosts {
+		if other.process.Zone != h.process.Zone {
+			names = append(names, other.name)
+		}
+	}
+	return names
 }
 
 // startPartition cuts h off from its cluster. It still reaches the mirrors and the network, and clients still reach it.

@@ -69,7 +69,7 @@ func (n *node) addHosts(role string, count int) error {
 		h := &host{
 			node: n, name: name + "." + n.nodeID, disk: memfs.New(),
 			random:  rand.New(rand.NewPCG(n.seed, uint64(len(n.hosts)))),
-			process: &runner.Process{Name: name, Role: role, Directory: filepath.Join(n.spec.Directory, name)},
+			process: &runner.Process{Name: name, Role: role, Zone: n.spec.GetZone(index), Directory: filepath.Join(n.spec.Directory, name)},
 		}
 		h.process.Controller = h
 		h.process.BucketDirectory = filepath.Join(h.process.Directory, runner.StoreCacheDirectoryName)

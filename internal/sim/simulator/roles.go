@@ -40,7 +40,7 @@ func (i *incarnation) runRole(ctx context.Context) error {
 		return i.runStore(ctx, credentials)
 	}
 	return worker.Run(ctx, worker.Options{
-		Name: i.process.Name, Directory: i.process.Directory, FS: i.files, SharesProcess: true,
+		Name: i.process.Name, Zone: i.process.Zone, Directory: i.process.Directory, FS: i.files, SharesProcess: true,
 		BucketDirectory: i.process.BucketDirectory, MaxBucketCacheBytes: bucketCacheBytes,
 		MemoryBytes:  int64(cmp.Or(i.node.spec.WorkerMemoryMB, defaultWorkerMemoryMB)) << 20,
 		Coordinators: i.node.listAddresses(cluster.RoleCoordinator), Credentials: credentials,
@@ -77,7 +77,7 @@ func (i *incarnation) runCoordinator(ctx context.Context, credentials *transport
 	segmentSize := chain.SegmentSize(settings.SegmentLedgers)
 	_ = preflight.AdoptCloneSources(ctx, &settings, sources) // The command only logs this.
 	return coordinator.Run(ctx, coordinator.Options{
-		Name: i.process.Name, Listener: listener, Credentials: credentials, Registerer: i.registry,
+		Name: i.process.Name, Zone: i.process.Zone, Listener: listener, Credentials: credentials, Registerer: i.registry,
 		NodeID: i.node.nodeID, Directory: i.process.Directory, FS: i.files,
 		Address: i.formatAddress(internalPort), Coordinators: i.node.listAddresses(cluster.RoleCoordinator),
 		Engine: settings.Engine, SegmentSize: segmentSize, SourceSegmentSize: chain.SegmentSize(settings.SegmentLedgers),
@@ -96,7 +96,7 @@ func (i *incarnation) runStore(ctx context.Context, credentials *transport.Crede
 		return err
 	}
 	return store.Run(ctx, store.Options{
-		NodeID: i.node.nodeID, Name: i.process.Name, Directory: i.process.Directory, FS: i.files, Listener: listener,
+		NodeID: i.node.nodeID, Name: i.process.Name, Zone: i.process.Zone, Directory: i.process.Directory, FS: i.files, Listener: listener,
 		Coordinators: i.node.listAddresses(cluster.RoleCoordinator), Credentials: credentials, Registerer: i.registry,
 		BucketCacheBytes: bucketCacheBytes, RequestMemoryBytes: queryMemoryBytes,
 		ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
