@@ -38,7 +38,7 @@ func TestReplayFromBackupPassesProtocol24(t *testing.T) {
 // extractRepairChain returns the directory of a chain whose ledger 420 upgrades to protocol 24 and repairs three archived entries.
 func extractRepairChain(t *testing.T) string {
 	directory := t.TempDir()
-	const fixturePath = "../../testdata/bugs/fixtures/contracts/chains.tar.gz"
+	const fixturePath = "../../testdata/bugs/fixtures/chains/contracts.tar.gz"
 	requireNoError(t, exec.CommandContext(t.Context(), "tar", "-xzf", fixturePath, "-C", directory).Run())
 	return filepath.Join(directory, "restore-1")
 }

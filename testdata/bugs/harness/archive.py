@@ -75,9 +75,9 @@ class Chain:
 
 
 def extract_fixture(name: str) -> tuple[Path, dict[str, Any]]:
-    """Returns the directory and the manifest of a chain in fixtures/*/chains.tar.gz, which the Go program beside it generated."""
+    """Returns the directory and the manifest of a chain in fixtures/*/*.tar.gz, which the Go program beside it generated."""
     parent = create_directory() if (WORK_DIRECTORY / name).exists() else WORK_DIRECTORY
-    for path in BUGS_DIRECTORY.glob("fixtures/*/chains.tar.gz"):
+    for path in BUGS_DIRECTORY.glob("fixtures/*/*.tar.gz"):
         if subprocess.run(["tar", "-xzf", path, "-C", parent, name], stderr=subprocess.DEVNULL).returncode == 0:
             return parent / name, json.loads((parent / name / "manifest.json").read_text())
     raise ScriptError(f"no fixture has the chain {name}")

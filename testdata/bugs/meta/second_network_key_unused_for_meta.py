@@ -10,7 +10,7 @@ from harness import *
 
 def check_failover() -> tuple[bool, str]:
     directory = create_directory()
-    subprocess.run(["tar", "-xzf", BUGS_DIRECTORY / "fixtures/contracts/chains.tar.gz", "-C", directory, "protocol-26"], check=True)
+    subprocess.run(["tar", "-xzf", BUGS_DIRECTORY / "fixtures/chains/contracts.tar.gz", "-C", directory, "protocol-26"], check=True)
     chain = directory / "protocol-26"
     hashes = json.loads((chain / "manifest.json").read_text())["trusted_hashes"]
     endpoint = start_node("--mirror", chain / "archive", "--meta-source", chain / "lake", "--trusted-hash", hashes["1023"])
