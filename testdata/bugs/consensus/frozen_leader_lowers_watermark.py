@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
 """Promise 4: a frozen leader continues its term with a follower that has resumed an old disk, and reports a lower watermark.
 
-Usage: frozen_leader_lowers_watermark.py BINARY [--no-trigger]
-
 Three hosts each run one coordinator and one store, with --store-names.
 1. The leader's host is frozen like a paused VM: SIGSTOP, and its packets are dropped. The second host's disks are copied.
 2. The other two hosts elect a leader and report a higher watermark.
@@ -11,21 +9,17 @@ Three hosts each run one coordinator and one store, with --store-names.
 Expected: status is 503 until the third host returns, since it has the only copy of the watermark.
 With --no-trigger, the frozen host's processes are killed and restarted in step 4.
 
-Exit code: 0 if no reply is lower, 1 if one is, 2 if the setup fails. It needs root, unshare, nsenter, ip and nft.
+It needs root, unshare, nsenter, ip and nft, and the network namespace that ../run gives it.
 """
-import http.client
-import json
 import os
 import shutil
 import signal
 import subprocess
-import sys
-import tempfile
 import time
-from pathlib import Path
+from typing import Any, Callable
 
-BINARY = os.path.abspath(sys.argv[1])
-IS_TRIGGERED = "--no-trigger" not in sys.argv
+from harness import *
+
 BRIDGE_ADDRESS = "10.29.1.1"
 HOST_INDEXES = (0, 1, 2)
 QUERY_PORT, NETWORK_PORT, COORDINATOR_PORT, STORE_PORT = 29000, 29110, 29700, 29702
@@ -35,54 +29,38 @@ DROP_RULES = """table ip frozen {
 }"""
 
 
-class SetupError(Exception):
-    """The cluster did not reach a state that the test requires."""
-
-
-def get_address(host_index):
+def get_address(host_index: int) -> str:
     return f"10.29.1.{10 + host_index}"
 
 
-def get_json(host_index, path):
-    """Returns the HTTP status code and the decoded body, or 0 and {} without a reply."""
-    connection = http.client.HTTPConnection(get_address(host_index), QUERY_PORT, timeout=4)
-    try:
-        connection.request("GET", path)
-        response = connection.getresponse()
-        return response.status, json.loads(response.read())
-    except (OSError, http.client.HTTPException):
-        return 0, {}
-    finally:
-        connection.close()
+def query_host(host_index: int, path: str) -> tuple[int, Any]:
+    return send_json_request(f"http://{get_address(host_index)}:{QUERY_PORT}{path}", timeout_seconds=4)
 
 
-def wait_for_status(host_index, predicate, timeout_seconds):
-    deadline = time.monotonic() + timeout_seconds
-    while time.monotonic() < deadline:
-        status_code, status = get_json(host_index, "/v1/status")
-        if status_code == 200 and predicate(status):
-            return status
-        time.sleep(0.05)
-    raise SetupError(f"host {host_index} gave no matching status within timeout_seconds={timeout_seconds}")
+def wait_for_status(host_index: int, predicate: Callable[[Status], Any], timeout_seconds: float) -> Status:
+    def get_matching_status() -> Any:
+        status_code, status = query_host(host_index, "/v1/status")
+        return status_code == 200 and predicate(status) and status
+
+    return require_within(get_matching_status, f"host {host_index} gives a matching status", timeout_seconds)
 
 
-def is_healthy(status):
+def is_healthy(status: Status) -> bool:
     members = status["stores"] + status["coordinators"]
     return status["state"] == "synced" and len(members) == 6 and all(member["connected"] for member in members)
 
 
-class Cluster:
-    def __init__(self, directory):
-        self.directory, self.processes, self.namespace_pids, self.host_processes = directory, [], [], {}
-        self.config_flags = ["--config", directory / "config/ledgersync.toml"]
+class Hosts:
+    def __init__(self) -> None:
+        self.directory, self.namespace_pids, self.host_processes = WORK_DIRECTORY, [], {}
+        self.config_flags = ["--config", self.directory / "config/ledgersync.toml"]
 
-    def start_process(self, *arguments):
-        with open(self.directory / "processes.log", "a") as log_file:
-            self.processes.append(subprocess.Popen([str(value) for value in arguments], stdout=log_file, stderr=log_file))
-        return self.processes[-1]
+    def start_process(self, *arguments: object) -> subprocess.Popen:
+        return spawn_process(arguments, self.directory / "processes.log")
 
-    def create_namespaces(self):
-        subprocess.run(f"ip link set lo up && ip link add br0 type bridge && ip addr add {BRIDGE_ADDRESS}/24 dev br0 && ip link set br0 up", shell=True, check=True)
+    def create_namespaces(self) -> None:
+        require(not subprocess.check_output("ip address show scope global".split()), "the script has its own network namespace")
+        subprocess.run(f"ip link add br0 type bridge && ip addr add {BRIDGE_ADDRESS}/24 dev br0 && ip link set br0 up", shell=True, check=True)
         for host_index in HOST_INDEXES:
             pid = self.start_process("unshare", "-n", "sleep", 300).pid
             while os.readlink(f"/proc/{pid}/ns/net") == os.readlink("/proc/self/ns/net"):
@@ -91,24 +69,22 @@ class Cluster:
             subprocess.run(f"ip link add veth{host_index} type veth peer name eth0 netns {pid} && ip link set veth{host_index} master br0 up", shell=True, check=True)
             self.run_on_host(host_index, "sh", "-c", f"ip link set lo up && ip addr add {get_address(host_index)}/24 dev eth0 && ip link set eth0 up")
 
-    def run_on_host(self, host_index, *arguments, input_text=None):
+    def run_on_host(self, host_index: int, *arguments: str, input_text: str | None = None) -> None:
         subprocess.run(["nsenter", "-t", str(self.namespace_pids[host_index]), "-n", *arguments], input=input_text, text=True, check=True)
 
-    def start_sources(self):
-        scenario_path, chain_directory = self.directory / "scenario.json", self.directory / "chain"
-        scenario_path.write_text(json.dumps({"chain": {"seed": 1, "ledgers": 319, "accounts": 100}}))
-        subprocess.run([BINARY, "sim", "generate", "--scenario", scenario_path, "--output", chain_directory], check=True, capture_output=True)
+    def start_sources(self) -> None:
+        chain_directory = write_chain({"seed": 1, "ledgers": 319, "accounts": 100})
         self.start_process(BINARY, "sim", "network", "--data", chain_directory, "--close-interval", "200ms", "--listen", f"{BRIDGE_ADDRESS}:{NETWORK_PORT}")
         url = f"http://{BRIDGE_ADDRESS}:{NETWORK_PORT}"
         addresses = ",".join(f"{get_address(host_index)}:{COORDINATOR_PORT}" for host_index in HOST_INDEXES)
         subprocess.run([BINARY, "init", "--output", self.directory / "config", "--coordinator-addresses", addresses, "--store-names", "s0,s1,s2",
                         "--mirror", url + "/archive", "--network", url], check=True, capture_output=True)
 
-    def start_workers(self):
+    def start_workers(self) -> None:
         for worker_index in range(2):
             self.start_process(BINARY, "worker", *self.config_flags, "--data", self.directory / f"worker{worker_index}", "--admin-listen", f"127.0.0.1:{29712 + worker_index}")
 
-    def start_host(self, host_index):
+    def start_host(self, host_index: int) -> None:
         prefix, disk = ["nsenter", "-t", self.namespace_pids[host_index], "-n", BINARY], self.directory / f"host{host_index}"
         self.host_processes[host_index] = [
             self.start_process(*prefix, "coordinator", *self.config_flags, "--data", disk / "coordinator", "--admin-listen", "127.0.0.1:29710"),
@@ -116,21 +92,16 @@ class Cluster:
                                "--internal-listen", f":{STORE_PORT}", "--admin-listen", "127.0.0.1:29711"),
         ]
 
-    def signal_hosts(self, signal_number, *host_indexes):
+    def signal_hosts(self, signal_number: int, *host_indexes: int) -> None:
         for host_index in host_indexes:
             for process in self.host_processes[host_index]:
                 process.send_signal(signal_number)
                 if signal_number == signal.SIGKILL:
                     process.wait()
 
-    def stop_processes(self):
-        for process in self.processes:
-            process.kill()
-            process.wait()
 
-
-def run_scenario(cluster):
-    """Returns whether the watermark fell, and the finding."""
+def check_watermark() -> tuple[bool, str]:
+    cluster = Hosts()
     cluster.create_namespaces()
     cluster.start_sources()
     for host_index in HOST_INDEXES:
@@ -157,7 +128,7 @@ def run_scenario(cluster):
     snapshot.rename(restored_disk)
     cluster.start_host(restored)
     time.sleep(3)
-    if not IS_TRIGGERED:
+    if not HAS_TRIGGER:
         cluster.signal_hosts(signal.SIGKILL, frozen)
         cluster.start_host(frozen)
     cluster.run_on_host(frozen, "nft", "flush", "ruleset")
@@ -165,36 +136,18 @@ def run_scenario(cluster):
 
     reply_count, deadline = 0, time.monotonic() + 10
     while time.monotonic() < deadline:
-        status_code, status = get_json(restored, "/v1/status")
+        status_code, status = query_host(restored, "/v1/status")
         reply_count += 1
         if status_code == 200 and status["watermark"] < reported["watermark"]:
-            ledger_code, _ = get_json(restored, f"/v1/ledgers/{reported['watermark']}")
-            return True, (f"BUG: the watermark fell from {reported['watermark']} to {status['watermark']}, reported by {status['leader']} in epoch {status['epoch']} "
+            ledger_code, _ = query_host(restored, f"/v1/ledgers/{reported['watermark']}")
+            return False, (f"the watermark fell from {reported['watermark']} to {status['watermark']}, reported by {status['leader']} in epoch {status['epoch']} "
                           f"with state {status['state']}; GET /v1/ledgers/{reported['watermark']} gives {ledger_code}")
         time.sleep(0.02)
     cluster.start_host(absent)
     resumed = wait_for_status(restored, lambda status: True, 60)
-    return resumed["watermark"] < reported["watermark"], (
+    return resumed["watermark"] >= reported["watermark"], (
         f"none of {reply_count} replies is below watermark {reported['watermark']}, and the last has status code {status_code}: "
-        f"{status.get('message', '')[:90]}. With the third host the watermark is {resumed['watermark']}")
+        f"{describe_status(status)[:90]}. With the third host the watermark is {resumed['watermark']}")
 
 
-def main():
-    if os.environ.get("FROZEN_LEADER_NAMESPACE") != "1":
-        os.execvpe("unshare", ["unshare", "-n", sys.executable, *sys.argv], {**os.environ, "FROZEN_LEADER_NAMESPACE": "1"})
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    with tempfile.TemporaryDirectory(prefix="frozen-leader-") as directory:
-        cluster = Cluster(Path(directory))
-        try:
-            has_bug, finding = run_scenario(cluster)
-        except (SetupError, subprocess.CalledProcessError) as error:
-            print(f"SETUP FAILED: {error}")
-            return 2
-        finally:
-            cluster.stop_processes()
-    print(finding)
-    return int(has_bug)
-
-
-if __name__ == "__main__":
-    sys.exit(main())
+run_case(check_watermark)
