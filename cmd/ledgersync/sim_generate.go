@@ -63,5 +63,10 @@ state hash      %s
 		time.Since(start).Round(10*time.Millisecond),
 		generator.GetArchiveDirectory(outputDirectory), humanize.Bytes(uint64(manifest.ArchiveBytes)), manifest.Tip.LastCheckpoint(),
 		generator.GetTrustedHashesPath(outputDirectory), manifest.TipHash, manifest.Tip, manifest.TipStateHash)
+	if err == nil && description.Chain.NeedsMeta() {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "data lake       %s (%s, from ledger %d, %s contract transactions)\n",
+			generator.GetContractLakeDirectory(outputDirectory), humanize.Bytes(uint64(manifest.LakeBytes)),
+			generator.GetFirstLakeLedger(&description.Chain), humanize.Comma(manifest.ContractTransactionCount))
+	}
 	return err
 }

@@ -67,7 +67,8 @@ process for each.
 	flags.IntSliceVar(&options.indexes, "index", []int{0}, "zero-based `index` into the scenario's mirrors; repeatable")
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:0", "`HOST:PORT` to serve on; port 0 selects a free port")
 	flags.StringVar(&options.overlayDirectory, "overlay", "", "--publish `directory` of sim network, to serve as well")
-	flags.StringVar(&options.lakeDirectory, "lake", "", "`directory` of a data lake, such as that of sim lake, to serve at /lake with the same faults")
+	flags.StringVar(&options.lakeDirectory, "lake", "",
+		"`directory` of a data lake, such as that of sim lake, to serve at /lake with the same faults (default DIR/contract-lake)")
 	flags.StringVar(&options.upstreamURL, "upstream", "", "archive `URL` that supplies newer checkpoints, such as /archive of sim network")
 	flags.StringSliceVar(&options.peerURLs, "peer", nil, "`URL` of this mirror on the machine of each shard, in order, if DIR is from sim generate --shard")
 	flags.StringVar(&options.forkDirectory, "fork-data", "", "`directory` that keeps the forks of fork_from mirrors (default DIR/forks)")
@@ -116,6 +117,9 @@ func newSimMirrorServer(command *cobra.Command, options simMirrorOptions, descri
 		}
 	}
 	serverOptions.LakeDirectory = options.lakeDirectory
+	if contractLake := generator.GetContractLakeDirectory(options.dataDirectory); options.lakeDirectory == "" && isDirectory(contractLake) {
+		serverOptions.LakeDirectory = contractLake
+	}
 	overlayDirectory := options.overlayDirectory
 	if fraction := serverOptions.Mirror.ForkFrom; fraction != nil {
 		var err error
@@ -156,6 +160,11 @@ func spanShards(serverOptions *mirrorserver.Options, shard generator.Shard, opti
 		return ""
 	}
 	return nil
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 func hasRootState(directory string) bool {

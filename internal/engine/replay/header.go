@@ -94,9 +94,12 @@ func (h *header) appendXDR(buffer []byte) []byte {
 }
 
 // updateSkipList follows the update of stateHash.
-func (h *header) updateSkipList() {
-	intervals := [len(h.skipList)]int64{50, 5000, 50000, 500000}
-	remainder := int64(h.sequence)
+func (h *header) updateSkipList() { UpdateSkipList(&h.skipList, h.sequence, h.stateHash) }
+
+// UpdateSkipList turns the skipList of the previous header into that of the ledger with sequence and stateHash.
+func UpdateSkipList[Hash ~[32]byte](skipList *[4]Hash, sequence chain.Sequence, stateHash Hash) {
+	intervals := [4]int64{50, 5000, 50000, 500000}
+	remainder := int64(sequence)
 	if remainder%intervals[0] != 0 {
 		return
 	}
@@ -106,8 +109,8 @@ func (h *header) updateSkipList() {
 			break
 		}
 	}
-	copy(h.skipList[1:], h.skipList[:shiftCount])
-	h.skipList[0] = h.stateHash
+	copy(skipList[1:], skipList[:shiftCount])
+	skipList[0] = stateHash
 }
 
 // describeDifferences lists the fields in which actual differs from expected, by their XDR names.

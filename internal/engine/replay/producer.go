@@ -6,9 +6,11 @@ import (
 	"math"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/signature"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -97,6 +99,17 @@ func (p *Producer) CloseLedger(ctx context.Context, proposal Proposal) (chain.Le
 
 // GetEntry returns the xdr(LedgerEntry) of an xdr(LedgerKey) as of the last closed ledger, or nil if there is none.
 func (p *Producer) GetEntry(key []byte) ([]byte, error) { return p.closer.state.GetEntry(key) }
+
+// EnableMeta makes the later ledgers have Meta despite Options.SkipMeta.
+func (p *Producer) EnableMeta() {
+	if c := p.closer; c.options.SkipMeta {
+		c.options.SkipMeta = false
+		c.applier = apply.NewApplier(true)
+	}
+}
+
+// CloneList returns the bucket list after the last closed ledger, which the caller must close.
+func (p *Producer) CloneList() *bucketlist.List { return p.closer.list.Clone() }
 
 // Close releases the buckets. Returned ledgers and snapshots stay valid.
 func (p *Producer) Close() { p.closer.close() }

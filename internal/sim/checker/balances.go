@@ -12,6 +12,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -60,6 +61,7 @@ func (r *Reference) readBalances(ctx context.Context, checkpoint chain.Sequence,
 	if err != nil {
 		return nil, err
 	}
+	paths = paths[:min(len(paths), 2*archive.LevelCount)] // The hot archive holds no accounts.
 	owners, newest := map[xdr.Uint256]string{}, map[string]map[string]string{}
 	for _, address := range addresses {
 		owners[*xdr.MustAddress(address).Ed25519], newest[address] = address, map[string]string{}

@@ -16,6 +16,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -141,11 +142,12 @@ func getCheckpoint(index int) chain.Sequence {
 // findSample returns the transaction at index among those of records.
 func findSample(records []xdr.TransactionHistoryEntry, index uint64, passphrase string) (transactionSample, error) {
 	for _, record := range records {
-		if count := uint64(len(record.TxSet.Txs)); index >= count {
+		envelopes := generator.ListEnvelopes(&record)
+		if count := uint64(len(envelopes)); index >= count {
 			index -= count
 			continue
 		}
-		envelope := record.TxSet.Txs[index]
+		envelope := envelopes[index]
 		hash, err := network.HashTransactionInEnvelope(envelope, passphrase)
 		return transactionSample{hash, chain.Sequence(record.LedgerSeq), envelope.SourceAccount().ToAccountId().Address()}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 )
 
 // checkpointCheck compares the final data of one checkpoint, and the recorded claims about it, with the reference.
@@ -156,6 +157,7 @@ func (c *checkpointCheck) lookUpTransaction(ctx context.Context) error {
 func (c *checkpointCheck) readLedgers(ctx context.Context) error {
 	stitched, endpointIndex := c.getStitchedRange(), c.checkpoint.CheckpointIndex()
 	var previousDigest, runningDigest chain.Hash
+	var converter ledgermeta.Converter
 	digestIsKnown, reply, isMetaObserved := true, &ledgerReply{}, c.findObservedLedgers(subjectMeta)
 	for sequence := max(stitched.First-1, 1); sequence <= stitched.Last; sequence++ {
 		operation, err := c.readLedger(ctx, endpointIndex, sequence, reply)
@@ -171,7 +173,9 @@ func (c *checkpointCheck) readLedgers(ctx context.Context) error {
 			continue
 		}
 		if digestIsKnown {
-			runningDigest = chain.ComputeRunningDigest(runningDigest, &chain.Ledger{Sequence: sequence, Hash: reply.Hash, Meta: reply.Meta})
+			// The digest covers the canonical form. Meta that has none gives another digest, and addMeta reports it.
+			canonical, _ := converter.RevertToCanonicalForm(reply.Meta)
+			runningDigest = chain.ComputeRunningDigest(runningDigest, &chain.Ledger{Sequence: sequence, Hash: reply.Hash, Meta: canonical})
 			c.addExpected(Claim{Fact{subjectContentDigest, sequence, ""}, chain.ComputeContentDigest(previousDigest, runningDigest)})
 		}
 		if isMetaObserved[sequence] || c.Reference.HasNoMeta { // otherwise the claim would be compared only with itself
@@ -199,17 +203,17 @@ func (c *checkpointCheck) addMeta(operation *Operation, sequence chain.Sequence,
 	}
 	processing, err := c.metaRecords.extractFromMeta(encoded)
 	if err != nil {
-		c.violations.add(ViolationWrongBytes, "%s: meta_xdr is not a LedgerCloseMeta of version 0: %v", operation, err)
+		c.violations.add(ViolationWrongBytes, "%s: meta_xdr is not a LedgerCloseMeta: %v", operation, err)
 		return
 	}
-	if processing.MustCount() > 0 {
+	if len(processing) > 0 {
 		c.lastMeta = append(c.lastMeta[:0], encoded...)
 	}
 	operation.Claims = append(operation.Claims, c.metaRecords.listClaims(sequence)...)
 	if len(c.transactionHashes[sequence]) > 0 {
-		for transaction := range processing.MustIter() {
-			hash := chain.Hash(transaction.MustResult().MustTransactionHash().MustRaw())
-			c.addExpected(newClaim(subjectTransactionMeta, sequence, hash.String(), transaction.MustTxApplyProcessing().MustRaw()))
+		for _, transaction := range processing {
+			hash := chain.Hash(transaction.result.MustTransactionHash().MustRaw())
+			c.addExpected(newClaim(subjectTransactionMeta, sequence, hash.String(), transaction.meta.MustRaw()))
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// ListNeededFiles returns the paths that a sync needs from the mirrors: every header
-// and transactions file, and the distinct snapshot files at the boundaries that
+// ListNeededFiles returns the paths that a sync needs from the mirrors: every header file, each transactions
+// file with a ledger before r.FirstMetaLedger, and the distinct snapshot files at the boundaries that
 // divide the transactions equally among workerCount workers. transactionCounts
 // has one element for each checkpoint in r.ArchiveDirectory.
 func (r *Reference) ListNeededFiles(ctx context.Context, transactionCounts []uint64, workerCount int) (map[string]bool, error) {
@@ -22,7 +22,9 @@ func (r *Reference) ListNeededFiles(ctx context.Context, transactionCounts []uin
 	for index, count := range transactionCounts {
 		checkpoint := chain.SegmentSize(chain.CheckpointLedgers).Range(index).Last
 		paths[getCheckpointPath("ledger", checkpoint)] = true
-		paths[getCheckpointPath("transactions", checkpoint)] = true
+		if r.FirstMetaLedger == 0 || checkpoint.CheckpointRange().First < r.FirstMetaLedger {
+			paths[getCheckpointPath("transactions", checkpoint)] = true
+		}
 		before += count
 		// A worker starts after the first checkpoint that completes the shares of those before it.
 		for ; total > 0 && nextWorker < uint64(workerCount) && before*uint64(workerCount) >= total*nextWorker; nextWorker++ {

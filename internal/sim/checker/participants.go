@@ -83,27 +83,45 @@ func listChangedAccounts(changes xdr.LedgerEntryChanges) (addresses []string) {
 	return addresses
 }
 
+// listOperationChanges returns the changes of each operation.
+func listOperationChanges(meta xdr.TransactionMeta) (lists []xdr.LedgerEntryChanges) {
+	var operations []xdr.OperationMeta
+	switch {
+	case meta.V2 != nil:
+		operations = meta.V2.Operations
+	case meta.V3 != nil:
+		operations = meta.V3.Operations
+	case meta.V4 != nil:
+		for _, operation := range meta.V4.Operations {
+			lists = append(lists, operation.Changes)
+		}
+	}
+	for _, operation := range operations {
+		lists = append(lists, operation.Changes)
+	}
+	return lists
+}
+
 // groupByParticipant returns the transactions of a ledger in the history of each address, in apply order.
-func groupByParticipant(meta *xdr.LedgerCloseMetaV0, passphrase string) (map[string][]chain.Hash, error) {
+func groupByParticipant(meta *xdr.LedgerCloseMeta, passphrase string) (map[string][]chain.Hash, error) {
 	named := map[xdr.Hash][]string{}
-	for index, envelope := range meta.TxSet.Txs {
+	for _, envelope := range meta.TransactionEnvelopes() {
 		hash, err := network.HashTransactionInEnvelope(envelope, passphrase)
 		if err != nil {
 			return nil, err
 		}
-		named[hash] = listNamedAccounts(&meta.TxSet.Txs[index])
+		named[hash] = listNamedAccounts(&envelope)
 	}
 	histories := map[string][]chain.Hash{}
-	for _, processing := range meta.TxProcessing {
-		addresses := named[processing.Result.TransactionHash]
-		if applied := processing.TxApplyProcessing.V2; applied != nil {
-			for _, operation := range applied.Operations {
-				addresses = append(addresses, listChangedAccounts(operation.Changes)...)
-			}
+	for index := range meta.CountTransactions() {
+		hash := meta.TransactionHash(index)
+		addresses := named[hash]
+		for _, changes := range listOperationChanges(meta.TxApplyProcessing(index)) {
+			addresses = append(addresses, listChangedAccounts(changes)...)
 		}
 		slices.Sort(addresses)
 		for _, address := range slices.Compact(addresses) {
-			histories[address] = append(histories[address], chain.Hash(processing.Result.TransactionHash))
+			histories[address] = append(histories[address], chain.Hash(hash))
 		}
 	}
 	return histories, nil
@@ -119,13 +137,13 @@ func (c *checkpointCheck) checkParticipants(ctx context.Context) error {
 	if _, err := xdr.NewBytesDecoder().DecodeBytes(&meta, c.lastMeta); err != nil {
 		return fmt.Errorf("decode the validated meta of checkpoint %d: %w", c.checkpoint, err)
 	}
-	histories, err := groupByParticipant(meta.V0, c.Reference.Passphrase)
+	histories, err := groupByParticipant(&meta, c.Reference.Passphrase)
 	if err != nil {
 		return err
 	}
 	addresses := slices.Sorted(maps.Keys(histories))
 	slices.SortStableFunc(addresses, func(a, b string) int { return len(histories[b]) - len(histories[a]) })
-	sequence := chain.Sequence(meta.V0.LedgerHeader.Header.LedgerSeq)
+	sequence := chain.Sequence(meta.LedgerSequence())
 	for index := 0; index < len(addresses); index += 1 + len(addresses)/checkedParticipantCount {
 		address := addresses[index]
 		var reply struct {

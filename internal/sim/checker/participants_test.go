@@ -29,7 +29,7 @@ func TestOwnerOfATakenOfferIsAParticipant(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		histories, err := groupByParticipant(meta.V0, generator.GetPassphrase(parameters))
+		histories, err := groupByParticipant(&meta, generator.GetPassphrase(parameters))
 		if err != nil {
 			t.Fatal(err)
 		}

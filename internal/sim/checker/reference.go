@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -29,6 +30,8 @@ type Reference struct {
 	// NetworkURL, if set, is the sim network. It supplies the checkpoints that
 	// ArchiveDirectory lacks and the ledgers after the last checkpoint.
 	NetworkURL string
+	// FirstMetaLedger, unless it is 0, is the first ledger whose transactions the node takes from meta.
+	FirstMetaLedger chain.Sequence
 }
 
 // checkpointCategories lists the files of a checkpoint.
@@ -115,7 +118,8 @@ func readRecords[Record any, Pointer interface {
 	}
 }
 
-// listBuckets returns the paths of the curr and snap buckets of a checkpoint, level 0 first. An empty bucket has the path "".
+// listBuckets returns the paths of the curr and snap buckets of a checkpoint, level 0 first.
+// Those of the hot archive follow the live ones. An empty bucket has the path "".
 func (r *Reference) listBuckets(ctx context.Context, checkpoint chain.Sequence) ([]string, error) {
 	file, err := r.openFile(ctx, getCheckpointPath("history", checkpoint))
 	if err != nil {
@@ -123,13 +127,13 @@ func (r *Reference) listBuckets(ctx context.Context, checkpoint chain.Sequence) 
 	}
 	defer file.Close()
 	var state struct {
-		CurrentBuckets []struct{ Curr, Snap chain.Hash }
+		CurrentBuckets, HotArchiveBuckets []struct{ Curr, Snap chain.Hash }
 	}
 	if err := json.NewDecoder(file).Decode(&state); err != nil {
 		return nil, fmt.Errorf("reference state of checkpoint %d: %w", checkpoint, err)
 	}
 	var paths []string
-	for _, level := range state.CurrentBuckets {
+	for _, level := range slices.Concat(state.CurrentBuckets, state.HotArchiveBuckets) {
 		for _, hash := range []chain.Hash{level.Curr, level.Snap} {
 			if hash.IsZero() {
 				paths = append(paths, "")

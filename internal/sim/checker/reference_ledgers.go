@@ -10,6 +10,7 @@ import (
 	"hash"
 	"io"
 	"io/fs"
+	"iter"
 	"net/http"
 	"slices"
 	"strconv"
@@ -21,6 +22,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -50,31 +52,65 @@ func (l *ledgerRecords) copyFrom(source *ledgerRecords) {
 	l.results = append(l.results[:0], source.results...)
 }
 
+// appliedTransaction is an element of txProcessing in any version of LedgerCloseMeta.
+type appliedTransaction struct {
+	result xdr.TransactionResultPairView
+	meta   xdr.TransactionMetaView
+}
+
+// processingView is implemented by the views of TransactionResultMeta and TransactionResultMetaV1.
+type processingView interface {
+	MustResult() xdr.TransactionResultPairView
+	MustTxApplyProcessing() xdr.TransactionMetaView
+}
+
+func listApplied[View processingView](processing iter.Seq[View]) (applied []appliedTransaction) {
+	for transaction := range processing {
+		applied = append(applied, appliedTransaction{transaction.MustResult(), transaction.MustTxApplyProcessing()})
+	}
+	return applied
+}
+
 // extractFromMeta sets l to the records that encoded contains, reusing its buffers. It returns the
-// transactions' parts of encoded, in apply order, or an error unless that is one LedgerCloseMeta of version 0.
-func (l *ledgerRecords) extractFromMeta(encoded xdr.LedgerCloseMetaView) (xdr.LedgerCloseMetaV0TxProcessingView, error) {
+// transactions' parts of encoded, in apply order, or an error unless that is one LedgerCloseMeta.
+func (l *ledgerRecords) extractFromMeta(encoded xdr.LedgerCloseMetaView) (applied []appliedTransaction, err error) {
 	if err := xdr.ValidateExact(encoded); err != nil {
 		return nil, err
 	}
-	meta, err := encoded.V0()
-	if err != nil {
-		return nil, err
+	var header xdr.LedgerHeaderHistoryEntryView
+	var setFields []byte // of the TransactionHistoryEntry
+	const emptyExtension, generalizedExtension = "\x00\x00\x00\x00", "\x00\x00\x00\x01"
+	unusedLegacySet := make([]byte, sha256.Size+4)
+	switch encoded.MustV() {
+	case 0:
+		meta := encoded.MustV0()
+		header, applied = meta.MustLedgerHeader(), listApplied(meta.MustTxProcessing().MustIter())
+		setFields = slices.Concat(meta.MustTxSet().MustRaw(), []byte(emptyExtension))
+	case 1:
+		meta := encoded.MustV1()
+		header, applied = meta.MustLedgerHeader(), listApplied(meta.MustTxProcessing().MustIter())
+		setFields = slices.Concat(unusedLegacySet, []byte(generalizedExtension), meta.MustTxSet().MustRaw())
+	default:
+		meta := encoded.MustV2()
+		header, applied = meta.MustLedgerHeader(), listApplied(meta.MustTxProcessing().MustIter())
+		setFields = slices.Concat(unusedLegacySet, []byte(generalizedExtension), meta.MustTxSet().MustRaw())
 	}
-	l.header, l.transactions, l.results = append(l.header[:0], meta.MustLedgerHeader().MustRaw()...), l.transactions[:0], l.results[:0]
-	set := meta.MustTxSet()
-	processing := meta.MustTxProcessing()
-	if set.MustTxs().MustCount()+processing.MustCount() == 0 {
-		return processing, nil
-	}
-	const extensionVersion = 0
+	l.header = append(l.header[:0], header.MustRaw()...)
 	sequence := uint32(l.getSequence())
-	l.transactions = binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint32(l.transactions, sequence), set.MustRaw()...), extensionVersion)
-	l.results = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(l.results, sequence), uint32(processing.MustCount()))
-	for transaction := range processing.MustIter() {
-		l.results = append(l.results, transaction.MustResult().MustRaw()...)
+	l.transactions = append(binary.BigEndian.AppendUint32(l.transactions[:0], sequence), setFields...)
+	l.results = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(l.results[:0], sequence), uint32(len(applied)))
+	for _, transaction := range applied {
+		l.results = append(l.results, transaction.result.MustRaw()...)
 	}
-	l.results = binary.BigEndian.AppendUint32(l.results, extensionVersion)
-	return processing, nil
+	l.results = append(l.results, emptyExtension...)
+	if len(applied) > 0 {
+		return applied, nil
+	}
+	envelopes, err := archive.AppendEnvelopes(nil, l.transactions)
+	if len(envelopes) == 0 {
+		l.transactions, l.results = l.transactions[:0], l.results[:0]
+	}
+	return nil, err
 }
 
 // listClaims returns the facts of the ledger as a whole.
@@ -98,7 +134,11 @@ func (l *ledgerRecords) listTransactionClaims(passphrase string) (claims []Claim
 		return nil, nil, err
 	}
 	sequence := l.getSequence()
-	for _, envelope := range l.transactions.MustTxSet().MustTxs().MustAll() {
+	envelopes, err := archive.AppendEnvelopes(nil, l.transactions)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, envelope := range envelopes {
 		transactionHash, err := hasher.Hash(envelope)
 		if err != nil {
 			return nil, nil, err
@@ -253,7 +293,7 @@ func (r *Reference) visitUnpublishedLedgers(ctx context.Context, within chain.Ra
 				_, err = ledger.extractFromMeta(meta)
 			}
 			if err != nil {
-				return fmt.Errorf("meta of reference ledger %d is not a LedgerCloseMeta of version 0: %w", next, err)
+				return fmt.Errorf("meta of reference ledger %d is not a LedgerCloseMeta: %w", next, err)
 			}
 			if err := visit(&ledger); err != nil {
 				return err

@@ -15,6 +15,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -76,7 +77,8 @@ func sampleCheckpoint(ctx context.Context, reference *Reference, checkpoint chai
 	}
 	var transactions []transactionSample
 	for index := 0; index < len(records); index += 1 + len(records)/samplesPerCheckpoint {
-		for _, envelope := range records[index].TxSet.Txs[:min(1, len(records[index].TxSet.Txs))] {
+		envelopes := generator.ListEnvelopes(&records[index])
+		for _, envelope := range envelopes[max(len(envelopes)-1, 0):] { // From protocol 20 on, that is a contract call if there is any.
 			hash, err := network.HashTransactionInEnvelope(envelope, reference.Passphrase)
 			if err != nil {
 				return nil, nil, err

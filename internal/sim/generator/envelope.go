@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stellar/go-stellar-sdk/xdr"
 )
 
@@ -28,6 +27,8 @@ type envelopeBuilder struct {
 	// catalog is set for the public mix, and offers before the first transaction that needs it.
 	catalog *marketCatalog
 	offers  makerOffers
+	// contracts is set for a chain with contract calls.
+	contracts *contractCatalog
 
 	// These describe the transaction being built.
 	ledger     *ledgerPlan
@@ -36,19 +37,23 @@ type envelopeBuilder struct {
 	parties    []party
 }
 
-func newEnvelopeBuilder(keys *keyring, catalog *marketCatalog) *envelopeBuilder {
-	builder := &envelopeBuilder{keys: keys, catalog: catalog, encoder: xdr.NewEncodingBuffer()}
+func newEnvelopeBuilder(keys *keyring, catalog *marketCatalog, contracts *contractCatalog) *envelopeBuilder {
+	builder := &envelopeBuilder{keys: keys, catalog: catalog, contracts: contracts, encoder: xdr.NewEncodingBuffer()}
 	builder.random = rand.New(&builder.source)
 	return builder
 }
 
-// buildEnvelope returns xdr(TransactionEnvelope) and the number of signatures in it.
-func (b *envelopeBuilder) buildEnvelope(ledger *ledgerPlan, plan *transactionPlan) (encoded []byte, signatureCount int, err error) {
+func (b *envelopeBuilder) startTransaction(ledger *ledgerPlan, plan *transactionPlan) {
 	b.source.Seed(plan.variation, ledger.closeTime)
 	b.ledger, b.plan = ledger, plan
-	b.operations, b.parties = b.operations[:0], append(b.parties[:0], plan.source)
+}
+
+// buildEnvelope returns xdr(TransactionEnvelope) and the number of signatures in it.
+func (b *envelopeBuilder) buildEnvelope(ledger *ledgerPlan, plan *transactionPlan) (encoded []byte, signatureCount int, err error) {
+	b.startTransaction(ledger, plan)
+	b.operations, b.parties = b.operations[:0], append(b.parties[:0], plan.getSender())
 	inner := &xdr.TransactionV1Envelope{Tx: xdr.Transaction{
-		SourceAccount: b.keys.getMuxedAccount(plan.source.account),
+		SourceAccount: b.keys.getMuxedAccount(plan.getSender().account),
 		SeqNum:        xdr.SequenceNumber(plan.sequenceNumber),
 		Cond:          b.drawPreconditions(),
 		Memo:          b.drawMemo(),
@@ -96,7 +101,7 @@ func (b *envelopeBuilder) buildEnvelope(ledger *ledgerPlan, plan *transactionPla
 // addOperationBy appends an operation, and makes its source sign.
 func (b *envelopeBuilder) addOperationBy(source party, body xdr.OperationBody) {
 	operation := xdr.Operation{Body: body}
-	if source != b.plan.source {
+	if source != b.plan.getSender() {
 		operation.SourceAccount = new(b.keys.getMuxedAccount(source.account))
 	}
 	if !slices.Contains(b.parties, source) {
@@ -129,22 +134,22 @@ func (b *envelopeBuilder) signTransaction(envelopeType xdr.EnvelopeType, transac
 	if err != nil {
 		return nil, err
 	}
-	b.payload = append(b.payload[:0], b.keys.networkID[:]...)
-	b.payload = append(binary.BigEndian.AppendUint32(b.payload, uint32(envelopeType)), body...)
-	hash := sha256.Sum256(b.payload)
+	hash := b.hashTransaction(envelopeType, body)
 	var signatures []xdr.DecoratedSignature
 	for _, party := range parties {
 		keyCount := 1 + party.signerCount
 		first := uint8(b.random.IntN(int(keyCount)))
 		for offset := range min(keyCount, 2) {
-			key := b.keys.getKey(party.account, (first+offset)%keyCount)
-			signatures = append(signatures, xdr.DecoratedSignature{
-				Hint:      xdr.SignatureHint(key.public[len(key.public)-len(xdr.SignatureHint{}):]),
-				Signature: ed25519.Sign(key.private, hash[:]),
-			})
+			signatures = append(signatures, b.keys.getKey(party.account, (first+offset)%keyCount).sign(&hash))
 		}
 	}
 	return signatures, nil
+}
+
+func (b *envelopeBuilder) hashTransaction(envelopeType xdr.EnvelopeType, transaction []byte) [sha256.Size]byte {
+	b.payload = append(b.payload[:0], b.keys.networkID[:]...)
+	b.payload = append(binary.BigEndian.AppendUint32(b.payload, uint32(envelopeType)), transaction...)
+	return sha256.Sum256(b.payload)
 }
 
 func (b *envelopeBuilder) drawPreconditions() xdr.Preconditions {

@@ -26,6 +26,7 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/storage/vfs"
 )
 
@@ -71,7 +72,7 @@ func GenerateShard(ctx context.Context, parameters scenario.Chain, shard Shard, 
 		return nil, err
 	}
 	var anchors []chain.Anchor
-	totals, err := writeArchive(ctx, StreamOptions{Chain: parameters, Buckets: buckets}, shard, GetArchiveDirectory(directory), progress, func(ledger *ClosedLedger) {
+	totals, err := writeArchive(ctx, StreamOptions{Chain: parameters, Buckets: buckets}, shard, GetArchiveDirectory(directory), GetContractLakeDirectory(directory), progress, func(ledger *ClosedLedger) {
 		manifest.addLedger(ledger)
 		if ledger.Sequence.IsCheckpoint() {
 			anchors = append(anchors, chain.Anchor{Ledger: ledger.Sequence, Hash: ledger.Hash})
@@ -83,6 +84,13 @@ func GenerateShard(ctx context.Context, parameters scenario.Chain, shard Shard, 
 	if _, err := writeFile(GetTrustedHashesPath(directory), func(file io.Writer) error { return archive.WriteTrustedHashes(file, anchors) }); err != nil {
 		return nil, err
 	}
+	if GetFirstLakeLedger(&parameters) <= parameters.Ledgers {
+		configPath := filepath.Join(GetContractLakeDirectory(directory), sep54.ConfigPath)
+		if _, err := WriteBytes(configPath, GetContractLakeConfig(manifest.Passphrase).Encode()); err != nil {
+			return nil, err
+		}
+	}
+	manifest.LakeBytes = totals.lakeBytes.Load()
 	manifest.IsComplete, manifest.ArchiveBytes, manifest.FailedTransactionCount = true, totals.sizeBytes.Load(), totals.failureCount.Load()
 	return manifest, writeManifest(directory, manifest)
 }
@@ -100,7 +108,7 @@ func GenerateFork(ctx context.Context, directory string, fraction float64, overl
 	_, err = writeArchive(ctx, StreamOptions{
 		Chain: manifest.Chain, Start: (forkLedger - 1).LastCheckpoint(), ForkLedger: forkLedger,
 		ArchiveDirectories: []string{GetArchiveDirectory(directory)},
-	}, Shard{}, overlayDirectory, progress, func(*ClosedLedger) {})
+	}, Shard{}, overlayDirectory, "", progress, func(*ClosedLedger) {})
 	return err
 }
 
@@ -133,11 +141,11 @@ func claimDirectory(directory string, manifest *Manifest) (io.Closer, error) {
 }
 
 // archiveTotals describes what writeArchive wrote.
-type archiveTotals struct{ sizeBytes, failureCount atomic.Int64 }
+type archiveTotals struct{ sizeBytes, lakeBytes, failureCount atomic.Int64 }
 
 // writeArchive closes the ledgers after options.Start up to the end of the
 // chain, passes each to observe, and writes the complete checkpoints.
-func writeArchive(ctx context.Context, options StreamOptions, shard Shard, directory string, progress func(Progress), observe func(*ClosedLedger)) (*archiveTotals, error) {
+func writeArchive(ctx context.Context, options StreamOptions, shard Shard, directory, lakeDirectory string, progress func(Progress), observe func(*ClosedLedger)) (*archiveTotals, error) {
 	stream, err := OpenStream(ctx, options)
 	if err != nil {
 		return nil, err
@@ -146,15 +154,18 @@ func writeArchive(ctx context.Context, options StreamOptions, shard Shard, direc
 	writers, writerContext := errgroup.WithContext(ctx)
 	writers.SetLimit(4 * runtime.GOMAXPROCS(0))
 	var (
-		totals       archiveTotals
-		rootState    []byte
-		last         = options.Chain.Ledgers
-		totalWork    = sumLoad(options.Chain, options.Start+1, last) + ledgerWork*float64(last-options.Start)
-		finishedWork float64
+		totals          archiveTotals
+		rootState       []byte
+		last            = options.Chain.Ledgers
+		totalWork       = sumLoad(options.Chain, options.Start+1, last) + ledgerWork*float64(last-options.Start)
+		finishedWork    float64
+		firstLakeLedger = GetFirstLakeLedger(&options.Chain)
+		lakeConfig      = GetContractLakeConfig(GetPassphrase(options.Chain))
 	)
 	for sequence := options.Start; sequence < last && writerContext.Err() == nil; {
 		checkpoint := chain.Batch{Ledgers: make([]chain.Ledger, 0, chain.CheckpointLedgers)}
 		plannedFailureCount := 0
+		var lakeLedgers []ClosedLedger
 		for checkpoint.Snapshot == nil && sequence < last {
 			ledger, err := stream.CloseLedger(ctx)
 			if err != nil {
@@ -163,6 +174,9 @@ func writeArchive(ctx context.Context, options StreamOptions, shard Shard, direc
 			observe(&ledger)
 			sequence, checkpoint.Snapshot = ledger.Sequence, ledger.Snapshot
 			checkpoint.Ledgers = append(checkpoint.Ledgers, ledger.Ledger)
+			if lakeDirectory != "" && sequence >= firstLakeLedger {
+				lakeLedgers = append(lakeLedgers, ledger)
+			}
 			plannedFailureCount += ledger.PlannedFailureCount
 			finishedWork += ledgerWork + options.Chain.GetMeanLoad(sequence)
 		}
@@ -180,6 +194,11 @@ func writeArchive(ctx context.Context, options StreamOptions, shard Shard, direc
 			}
 			sizeBytes, err := shard.writeCheckpoint(directory, checkpoint)
 			totals.sizeBytes.Add(sizeBytes)
+			return err
+		})
+		writers.Go(func() error {
+			sizeBytes, err := shard.writeLakeObjects(lakeDirectory, lakeConfig, lakeLedgers)
+			totals.lakeBytes.Add(sizeBytes)
 			return err
 		})
 		if progress != nil {

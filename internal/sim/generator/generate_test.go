@@ -98,6 +98,7 @@ func TestChainAndForkPassArchivist(t *testing.T) {
 func TestStreamResumesFromEveryCheckpoint(t *testing.T) {
 	checkResumption(t, testParameters)
 	checkResumption(t, generatortest.NewPublicParameters(testParameters.Ledgers, 8))
+	checkResumption(t, generatortest.NewContractParameters(testParameters.Ledgers, 8))
 }
 
 func checkResumption(t *testing.T, parameters scenario.Chain) {

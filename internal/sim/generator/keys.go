@@ -55,6 +55,13 @@ func (k *keyring) getKey(account uint32, signer uint8) *keyPair {
 	return key
 }
 
+func (k *keyPair) sign(hash *[sha256.Size]byte) xdr.DecoratedSignature {
+	return xdr.DecoratedSignature{
+		Hint:      xdr.SignatureHint(k.public[len(k.public)-len(xdr.SignatureHint{}):]),
+		Signature: ed25519.Sign(k.private, hash[:]),
+	}
+}
+
 func (k *keyring) getAccountID(account uint32) xdr.AccountId {
 	return xdr.AccountId{Type: xdr.PublicKeyTypePublicKeyTypeEd25519, Ed25519: &k.getKey(account, masterKey).public}
 }

@@ -36,6 +36,9 @@ type Manifest struct {
 	FailedTransactionCount int64 `json:"failed_transaction_count"`
 	SignatureCount         int64 `json:"signature_count"`
 	ArchiveBytes           int64 `json:"archive_bytes"`
+	// ContractTransactionCount is the Soroban transactions, and LakeBytes the size of the objects that were written to the contract lake.
+	ContractTransactionCount int64 `json:"contract_transaction_count,omitempty"`
+	LakeBytes                int64 `json:"lake_bytes,omitempty"`
 	// Checkpoints is indexed by chain.Sequence.CheckpointIndex. If Tip does not
 	// end a checkpoint, the last element covers the remainder.
 	Checkpoints []CheckpointCounts `json:"checkpoints"`
@@ -63,6 +66,9 @@ func GetPassphrase(parameters scenario.Chain) string {
 		parameters.Seed, parameters.Ledgers, parameters.Accounts, parameters.Zipf, parameters.FailedTxFraction, parameters.Load)
 	if parameters.Mix == scenario.MixPublic || len(parameters.Upgrades) > 0 {
 		text = fmt.Appendf(text, " %t %v", parameters.Mix == scenario.MixPublic, parameters.Upgrades)
+	}
+	if parameters.ContractFraction > 0 {
+		text = fmt.Appendf(text, " %v", parameters.ContractFraction)
 	}
 	digest := sha256.Sum256(text)
 	return fmt.Sprintf("Ledgersync Simulation Network ; %x", digest[:16])
@@ -109,6 +115,7 @@ func (m *Manifest) addLedger(ledger *ClosedLedger) {
 	counts.Transactions += ledger.TransactionCount
 	counts.Signatures += ledger.SignatureCount
 	m.TransactionCount += int64(ledger.TransactionCount)
+	m.ContractTransactionCount += int64(ledger.ContractTransactionCount)
 	m.SignatureCount += int64(ledger.SignatureCount)
 	m.Tip, m.TipHash, m.TipStateHash = ledger.Sequence, ledger.Hash, ledger.StateHash
 	if ledger.Sequence == 1 {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -95,8 +94,13 @@ type restingOffer struct {
 // makerOffers holds the offers of each trader, oldest first.
 type makerOffers [][]restingOffer
 
+// offerSource is implemented by both closers.
+type offerSource interface {
+	VisitOffers(selling, buying []byte, visit func(seller [32]byte, id int64)) error
+}
+
 // listOffers returns the offers after the producer's last ledger.
-func (c *marketCatalog) listOffers(producer *replay.Producer) (makerOffers, error) {
+func (c *marketCatalog) listOffers(producer offerSource) (makerOffers, error) {
 	var encoded [len(marketAssets)][]byte
 	for asset := range encoded {
 		var err error

@@ -83,17 +83,28 @@ type party struct {
 // transactionPlan is everything that depends on ledger state in a transaction.
 type transactionPlan struct {
 	source, secondary, feeSource party
-	isFeeBump                    bool
-	fails                        bool
+	// channel, unless it is 0, replaces source as the source of the transaction but not of its operations. It has no signers.
+	channel   uint32
+	isFeeBump bool
+	fails     bool
 	// isDeposit is a payment that names its beneficiary by a memo or a muxed account.
 	isDeposit      bool
 	feeRate        uint32 // bid per operation
 	sequenceNumber int64
 	// variation seeds the details that affect no outcome, such as the memo.
 	variation uint64
-	// A transaction has either operations or a script.
+	// A transaction has either operations, a script or a call.
 	operations []operationPlan
 	script     scriptPlan
+	call       callPlan
+}
+
+// getSender returns the source account of the envelope.
+func (t *transactionPlan) getSender() party {
+	if t.channel != 0 {
+		return party{account: t.channel}
+	}
+	return t.source
 }
 
 // getFeeBid returns the most that the fee source of t pays.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/engine/contractsim"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/chain"
 )
@@ -28,12 +29,15 @@ type planner struct {
 	protocol               uint32
 	closeTime              uint64
 	market                 market // used only by the public mix
+	contracts              contractModel
 }
 
 // newPlanner returns a planner whose next ledger follows genesis.
 func newPlanner(parameters scenario.Chain, forkLedger chain.Sequence) *planner {
 	source := rand.NewPCG(uint64(parameters.Seed), 0)
+	archival := getArchivalSettings(&parameters)
 	return &planner{
+		contracts: contractModel{temporaryTTL: chain.Sequence(archival.MinTemporaryTtl), persistentTTL: chain.Sequence(archival.MinPersistentTtl)},
 		population: population{
 			random:   rand.New(source),
 			zipf:     newZipfTable(parameters.Zipf),
@@ -139,6 +143,7 @@ var paymentsMix = transactionMix{
 const (
 	paymentsFeeBumpPercent = 5
 	publicFeeBumpPercent   = 2
+	recentFeeBumpPercent   = 6 // of the public mix from protocol 20
 )
 
 // planTransaction plans one transaction into p.current.
@@ -151,8 +156,16 @@ func (p *planner) planTransaction() {
 		feeRate:    baseFee << p.random.UintN(4),
 		fails:      p.random.Float64() < p.parameters.FailedTxFraction,
 	}
+	hasContracts := p.protocol >= contractsim.ProtocolContracts
+	if hasContracts && p.random.Float64() < p.getCallProbability() && p.planContractTransaction() {
+		return
+	}
 	feeBumpPercent := paymentsFeeBumpPercent
 	switch {
+	case p.parameters.Mix == scenario.MixPublic && hasContracts:
+		feeBumpPercent = recentFeeBumpPercent
+		p.planPublicTransaction()
+		p.planChannel()
 	case p.parameters.Mix == scenario.MixPublic:
 		feeBumpPercent = publicFeeBumpPercent
 		p.planPublicTransaction()
@@ -161,7 +174,7 @@ func (p *planner) planTransaction() {
 	case !p.planCreations() && !p.planFromMix(paymentsMix):
 		p.planNativePayments()
 	}
-	transaction.feeSource = transaction.source
+	transaction.feeSource = transaction.getSender()
 	if p.random.IntN(100) < feeBumpPercent && p.protocol >= protocolFeeBumps {
 		transaction.isFeeBump = true
 		transaction.feeSource = p.getParty(p.drawPayer(0))

@@ -7,6 +7,8 @@ type scriptPlan struct {
 	build func(*envelopeBuilder, *scriptPlan)
 	// needsOffers is set if build reads envelopeBuilder.offers.
 	needsOffers bool
+	// acceptsChannel is set if the source is a trader, and nothing depends on its sequence number.
+	acceptsChannel bool
 	// The meaning of these depends on build.
 	account      uint32
 	index, count int
@@ -140,11 +142,13 @@ func (p *planner) planOfferUpdates() bool {
 	maker, count := p.drawMaker(), p.drawOfferCount()
 	done := &p.market.accounts[maker-regulatorAccount].offerOperationCount
 	*done += count
-	return p.setScript(maker, scriptPlan{build: (*envelopeBuilder).buildOfferUpdates, needsOffers: true, index: *done - count, count: count})
+	return p.setScript(maker, scriptPlan{
+		build: (*envelopeBuilder).buildOfferUpdates, needsOffers: true, acceptsChannel: true, index: *done - count, count: count,
+	})
 }
 
 func (p *planner) planTrades() bool {
-	return p.setScript(p.drawTaker(), scriptPlan{build: (*envelopeBuilder).buildTrades, count: p.drawOfferCount()})
+	return p.setScript(p.drawTaker(), scriptPlan{build: (*envelopeBuilder).buildTrades, acceptsChannel: true, count: p.drawOfferCount()})
 }
 
 func (p *planner) planFailedOffer() bool {
@@ -153,7 +157,7 @@ func (p *planner) planFailedOffer() bool {
 
 // planArbitrage sends half of its transactions through a channel: another account, which signs too.
 func (p *planner) planArbitrage() bool {
-	script := scriptPlan{build: (*envelopeBuilder).buildArbitrage, account: p.drawTaker()}
+	script := scriptPlan{build: (*envelopeBuilder).buildArbitrage, acceptsChannel: true, account: p.drawTaker()}
 	if p.random.IntN(2) == 0 {
 		return p.setScript(p.drawTaker(), script)
 	}

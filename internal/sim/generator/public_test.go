@@ -127,7 +127,7 @@ func TestPublicMixHasEveryOperationAtTheStatedRates(t *testing.T) {
 
 func TestEachMixUsesOnlyWhatItsProtocolHas(t *testing.T) {
 	t.Parallel()
-	for protocol := range scenario.MaxProtocol {
+	for protocol := range scenario.MaxClassicProtocol {
 		for _, mix := range []string{scenario.MixPayments, scenario.MixPublic} {
 			t.Run(fmt.Sprint(mix, protocol), func(t *testing.T) {
 				t.Parallel()

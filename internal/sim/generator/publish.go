@@ -62,13 +62,13 @@ func parseTemporaryName(name string) string {
 	return ""
 }
 
-// removeTemporaryFiles removes the temporary files of writeFile from a chain's directory and its archive.
+// removeTemporaryFiles removes the temporary files of writeFile from a chain's directory, its archive and its contract lake.
 func removeTemporaryFiles(directory string) error {
 	return fs.WalkDir(os.DirFS(directory), ".", func(relativePath string, entry fs.DirEntry, err error) error {
 		switch path := filepath.Join(directory, relativePath); {
 		case err != nil || relativePath == ".":
 			return err
-		case entry.IsDir() && relativePath == entry.Name() && path != GetArchiveDirectory(directory):
+		case entry.IsDir() && relativePath == entry.Name() && path != GetArchiveDirectory(directory) && path != GetContractLakeDirectory(directory):
 			return fs.SkipDir
 		case !entry.IsDir() && parseTemporaryName(entry.Name()) != "":
 			return os.Remove(path)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/engine/contractsim"
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/sim/scenario"
 )
@@ -15,7 +16,10 @@ const batchTransactionCount = 96
 
 // signedLedger is a ledger that is ready to close.
 type signedLedger struct {
-	proposal                    replay.Proposal
+	proposal replay.Proposal
+	// protocol is that after the ledger.
+	protocol                    uint32
+	calls                       contractsim.Stages
 	failedCount, signatureCount int
 }
 
@@ -60,7 +64,7 @@ func (s *Stream) planBatches(ctx context.Context, options StreamOptions) {
 		}
 		s.group.Go(func() {
 			defer close(batch.done)
-			batch.err = batch.signLedgers(ctx, &options.Chain, newEnvelopeBuilder(s.keys, s.catalog), plans)
+			batch.err = batch.signLedgers(ctx, &options.Chain, newEnvelopeBuilder(s.keys, s.catalog, s.contracts), plans)
 		})
 	}
 }
@@ -70,7 +74,10 @@ func (b *signedBatch) signLedgers(ctx context.Context, parameters *scenario.Chai
 	b.ledgers = make([]signedLedger, len(plans))
 	for index := range plans {
 		proposal := &b.ledgers[index].proposal
-		proposal.CloseTime, proposal.Transactions = plans[index].closeTime, make([]*replay.Transaction, len(plans[index].transactions))
+		proposal.CloseTime = plans[index].closeTime
+		proposal.Transactions = make([]*replay.Transaction, 0, len(plans[index].transactions))
+		b.ledgers[index].protocol = parameters.GetProtocolAfter(plans[index].sequence)
+		b.ledgers[index].signCalls(builder, &plans[index])
 		if proposal.Upgrades, err = encodeUpgrades(parameters, &plans[index]); err != nil {
 			return err
 		}
@@ -92,16 +99,18 @@ func (b *signedBatch) signTransactions(builder *envelopeBuilder, plans []ledgerP
 		plan, ledger := &plans[ledgerIndex], &b.ledgers[ledgerIndex]
 		for index := range plan.transactions {
 			transaction := &plan.transactions[index]
-			if transaction.script.needsOffers != needsOffers {
+			if transaction.script.needsOffers != needsOffers || transaction.call.build != nil {
 				continue
 			}
 			envelope, signatureCount, err := builder.buildEnvelope(plan, transaction)
+			var parsed *replay.Transaction
 			if err == nil {
-				ledger.proposal.Transactions[index], err = replay.ParseTransaction(builder.keys.networkID, envelope)
+				parsed, err = replay.ParseTransaction(builder.keys.networkID, envelope)
 			}
 			if err != nil {
 				return fmt.Errorf("build transaction %d of ledger %d: %w", index, plan.sequence, err)
 			}
+			ledger.proposal.Transactions = append(ledger.proposal.Transactions, parsed)
 			ledger.signatureCount += signatureCount
 			if transaction.fails {
 				ledger.failedCount++
@@ -109,6 +118,18 @@ func (b *signedBatch) signTransactions(builder *envelopeBuilder, plans []ledgerP
 		}
 	}
 	return nil
+}
+
+func (l *signedLedger) signCalls(builder *envelopeBuilder, plan *ledgerPlan) {
+	var calls []*contractsim.Call
+	for index := range plan.transactions {
+		if transaction := &plan.transactions[index]; transaction.call.build != nil {
+			call, signatureCount := builder.buildCall(plan, transaction)
+			calls = append(calls, call)
+			l.signatureCount += signatureCount
+		}
+	}
+	l.calls = contractsim.ArrangeCalls(calls, plan.protocol)
 }
 
 func encodeUpgrades(parameters *scenario.Chain, plan *ledgerPlan) (encoded [][]byte, err error) {

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/stellar/go-stellar-sdk/xdr"
+
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -82,6 +84,14 @@ func (d DirectorySource) ReadHeader(ctx context.Context, checkpoint chain.Sequen
 		return err
 	})
 	return ledger, err
+}
+
+// ListEnvelopes returns the envelopes of a record with either kind of set, in stored order.
+func ListEnvelopes(record *xdr.TransactionHistoryEntry) []xdr.TransactionEnvelope {
+	if record.Ext.GeneralizedTxSet == nil {
+		return record.TxSet.Txs
+	}
+	return xdr.LedgerCloseMeta{V: 2, V2: &xdr.LedgerCloseMetaV2{TxSet: *record.Ext.GeneralizedTxSet}}.TransactionEnvelopes()
 }
 
 // GetState implements engine.Source.

@@ -37,6 +37,8 @@ type Counters struct {
 	Requests int64 `json:"requests"`
 	// BodyBytes counts the body bytes handed to the socket, of error pages too.
 	BodyBytes int64 `json:"body_bytes"`
+	// LakeBytes is the part of BodyBytes for the paths below LakePrefix.
+	LakeBytes int64 `json:"lake_bytes"`
 	// Faults counts the GET requests that each kind of fault affected.
 	Faults map[scenario.FaultKind]int64 `json:"faults"`
 	// FaultedFiles lists the archive paths of those requests in ascending order.
@@ -52,10 +54,17 @@ type faultRecord struct {
 }
 
 type counters struct {
-	requests, bodyBytes atomic.Int64
+	requests, bodyBytes, lakeBytes atomic.Int64
 
 	mutex  sync.Mutex
 	faults map[scenario.FaultKind]*faultRecord
+}
+
+func (c *counters) addBodyBytes(path string, byteCount int64) {
+	c.bodyBytes.Add(byteCount)
+	if strings.HasPrefix(path, LakePrefix) {
+		c.lakeBytes.Add(byteCount)
+	}
 }
 
 func (c *counters) addFault(kind scenario.FaultKind, path string) {
@@ -81,6 +90,7 @@ func (s *Server) GetCounters() Counters {
 	result := Counters{
 		Requests:     s.counters.requests.Load(),
 		BodyBytes:    s.counters.bodyBytes.Load(),
+		LakeBytes:    s.counters.lakeBytes.Load(),
 		Faults:       map[scenario.FaultKind]int64{},
 		FaultedFiles: map[scenario.FaultKind][]string{},
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -18,7 +19,7 @@ import (
 )
 
 // LakePrefix starts the paths of the data lake, which has the faults of the mirror that serves it.
-const LakePrefix = "lake/"
+const LakePrefix = generator.LakePrefix
 
 const categoryLake archive.Category = "lake"
 

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -269,10 +270,10 @@ func tamperRecord(record []byte, category archive.Category) ([]byte, error) {
 		return archive.EncodeHeaderRecord(header), err
 	case archive.CategoryTransactions:
 		var entry xdr.TransactionHistoryEntry
-		if err := xdr.SafeUnmarshal(record, &entry); err != nil || len(entry.TxSet.Txs) == 0 {
+		if err := xdr.SafeUnmarshal(record, &entry); err != nil || len(generator.ListEnvelopes(&entry)) == 0 {
 			return nil, errNotApplicable
 		}
-		switch envelope := entry.TxSet.Txs[0]; {
+		switch envelope := generator.ListEnvelopes(&entry)[0]; {
 		case envelope.FeeBump != nil:
 			envelope.FeeBump.Tx.Fee++
 		case envelope.V1 != nil:

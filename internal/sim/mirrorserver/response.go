@@ -145,11 +145,11 @@ func (r *response) sendBytes(source io.Reader, sizeBytes, chunkBytes int64, inte
 			return sentBytes, err
 		}
 		// Bytes are counted first, so that a client that has them sees them in the counters.
-		r.server.counters.bodyBytes.Add(byteCount)
+		r.server.counters.addBodyBytes(r.path, byteCount)
 		copiedBytes, err := io.CopyN(r.ResponseWriter, source, byteCount)
 		sentBytes += copiedBytes
 		if err != nil {
-			r.server.counters.bodyBytes.Add(copiedBytes - byteCount)
+			r.server.counters.addBodyBytes(r.path, copiedBytes-byteCount)
 			return sentBytes, err
 		}
 	}

@@ -3,6 +3,7 @@
 package mirrorserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type Options struct {
 	FindPeer func(path string) string
 	// LakeDirectory, if set, is a SEP-54 data lake to serve below LakePrefix.
 	LakeDirectory string
+	// LakeLatencyMilliseconds, unless it is 0, replaces the mirror's latency below LakePrefix.
+	LakeLatencyMilliseconds float64
 	// Seed and Index select the files that have permanent faults.
 	Seed  int64
 	Index int
@@ -55,6 +58,9 @@ type Options struct {
 // NewOptions returns the options of mirror index of a scenario.
 func NewOptions(description *scenario.Scenario, index int, directories ...string) Options {
 	options := Options{Directories: directories, Seed: description.GetRunSeed(), Index: index, Mirror: description.Mirrors[index]}
+	if description.Lake != nil {
+		options.LakeLatencyMilliseconds = description.Lake.LatencyMilliseconds
+	}
 	for _, file := range description.NoGoodCopy {
 		switch checkpoint := description.GetNoGoodCopyCheckpoint(file); file.Category {
 		case scenario.CategoryDeepBucket:
@@ -183,7 +189,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	activeCount := s.activeRequests.Add(1)
 	defer s.activeRequests.Add(-1)
-	wait.Sleep(reply.ctx, time.Duration(s.options.Mirror.LatencyMilliseconds*float64(time.Millisecond)))
+	wait.Sleep(reply.ctx, s.getLatency(reply.path))
 	if limit := s.options.Mirror.MaxConcurrentRequests; limit > 0 && activeCount > int64(limit) {
 		reply.recordFault(CounterConcurrencyLimit)
 		s.sendRefusal(reply, http.StatusTooManyRequests)
@@ -204,6 +210,14 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		reply.bodyFault = fault
 		s.serveArchive(reply)
 	}
+}
+
+func (s *Server) getLatency(path string) time.Duration {
+	milliseconds := s.options.Mirror.LatencyMilliseconds
+	if strings.HasPrefix(path, LakePrefix) {
+		milliseconds = cmp.Or(s.options.LakeLatencyMilliseconds, milliseconds)
+	}
+	return time.Duration(milliseconds * float64(time.Millisecond))
 }
 
 // admitRequest reports whether an outage is in effect, and draws the request's fault.

@@ -59,6 +59,9 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 	}
 	archiveDirectory := generator.GetArchiveDirectory(directory)
 	e.reference = &checker.Reference{ArchiveDirectory: archiveDirectory, Passphrase: e.manifest.Passphrase, HasNoMeta: !engine.GetCapabilities(description.Cluster.Engine).Has(chain.CapabilityMeta)}
+	if description.Chain.NeedsMeta() && !e.reference.HasNoMeta {
+		e.reference.FirstMetaLedger = description.Chain.FindContractUpgrade()
+	}
 	if e.mirrors.lakeDirectory, err = e.prepareLake(ctx, options, directory); err != nil {
 		return err
 	}

@@ -2,16 +2,21 @@ package runner
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"ledgersync/internal/command/progress"
+	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/network"
+	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -20,6 +25,10 @@ func (e *environment) prepareLake(ctx context.Context, options *Options, chainDi
 	ledgersPerBatch := options.Scenario.GetLakeBatchSize()
 	if ledgersPerBatch == 0 {
 		return "", nil
+	}
+	hasContractLake := e.manifest.Chain.NeedsMeta() && ledgersPerBatch == sep54.DefaultLedgersPerBatch
+	if hasContractLake && !options.Scenario.NeedsWholeLake() {
+		return generator.GetContractLakeDirectory(chainDirectory), nil
 	}
 	if kept := lake.GetDirectory(chainDirectory); lake.IsComplete(kept, lake.NewConfig(e.manifest.Passphrase, ledgersPerBatch)) {
 		return kept, nil
@@ -31,6 +40,26 @@ func (e *environment) prepareLake(ctx context.Context, options *Options, chainDi
 			reporter.Update(progress.State{Done: uint64(ledger), Total: uint64(e.manifest.Tip)})
 		})
 	})
+}
+
+// computeLakeBytesNeeded returns the size of the objects that hold a ledger which the node cannot execute.
+func (e *environment) computeLakeBytesNeeded(description *scenario.Scenario) (neededBytes int64, err error) {
+	if e.mirrors.lakeDirectory == "" {
+		return 0, nil
+	}
+	first := e.manifest.Chain.FindContractUpgrade()
+	if engine.RequiresMetaSource(description.Cluster.Engine) {
+		first = sep54.FirstLedger
+	}
+	config := lake.NewConfig(e.manifest.Passphrase, description.GetLakeBatchSize())
+	for ledger := first; ledger <= e.manifest.Tip; ledger = config.GetBatchRange(ledger).Last + 1 {
+		info, err := os.Stat(filepath.Join(e.mirrors.lakeDirectory, config.GetPath(ledger)))
+		if err != nil {
+			return 0, err
+		}
+		neededBytes += info.Size()
+	}
+	return neededBytes, nil
 }
 
 // addLiveLake makes the lake, if there is one, grow with the network, whose endpoint keeps only the recent ledgers.

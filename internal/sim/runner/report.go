@@ -51,10 +51,13 @@ type Report struct {
 	PeakAnonymousBytes map[string]int64 `json:"peak_anonymous_bytes"`
 	MirrorBytesFetched int64            `json:"mirror_bytes_fetched"`
 	MirrorBytesNeeded  int64            `json:"mirror_bytes_needed"`
-	SegmentsRedone     int              `json:"segments_redone"`
-	LedgersCloned      int              `json:"ledgers_cloned,omitempty"`
-	LiveLatency        *LiveLatency     `json:"live_latency,omitempty"`
-	Lookups            *LookupReport    `json:"lookups,omitempty"` // nil without cluster.remote_level
+	// The bytes of the lakes are not part of those of the mirrors.
+	LakeBytesFetched int64         `json:"lake_bytes_fetched,omitempty"`
+	LakeBytesNeeded  int64         `json:"lake_bytes_needed,omitempty"`
+	SegmentsRedone   int           `json:"segments_redone"`
+	LedgersCloned    int           `json:"ledgers_cloned,omitempty"`
+	LiveLatency      *LiveLatency  `json:"live_latency,omitempty"`
+	Lookups          *LookupReport `json:"lookups,omitempty"` // nil without cluster.remote_level
 
 	FaultsFired []FiredFault `json:"faults_fired"`
 	// MirrorFaultsNotDrawn lists the mirror faults that were too improbable, for
@@ -108,6 +111,16 @@ func (r *Report) addViolation(kind checker.ViolationKind, format string, argumen
 	r.Violations = append(r.Violations, checker.NewViolation(kind, format, arguments...))
 }
 
+// writeSourceBytes writes the row of a kind of source, unless that was neither used nor needed.
+func writeSourceBytes(table io.Writer, source string, fetchedBytes, neededBytes int64) {
+	fetched, needed := humanize.Bytes(uint64(fetchedBytes)), humanize.Bytes(uint64(neededBytes))
+	if neededBytes > 0 {
+		fmt.Fprintf(table, "%s bytes\t%s fetched, %s needed (%.2f times)\n", source, fetched, needed, float64(fetchedBytes)/float64(neededBytes))
+	} else if fetchedBytes > 0 {
+		fmt.Fprintf(table, "%s bytes\t%s fetched\n", source, fetched)
+	}
+}
+
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -128,8 +141,8 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "resumed\tsynced %.2fs after the repair of a mirror\n", r.SecondsToResume)
 	}
 	fmt.Fprintf(table, "cpu\t%.1f core-seconds (%s), %d segments redone\n", r.CoreSeconds, r.Figures, r.SegmentsRedone)
-	fmt.Fprintf(table, "mirror bytes\t%s fetched, %s needed (%.2f times)\n", humanize.Bytes(uint64(r.MirrorBytesFetched)),
-		humanize.Bytes(uint64(r.MirrorBytesNeeded)), float64(r.MirrorBytesFetched)/float64(r.MirrorBytesNeeded))
+	writeSourceBytes(table, "mirror", r.MirrorBytesFetched, r.MirrorBytesNeeded)
+	writeSourceBytes(table, "lake", r.LakeBytesFetched, r.LakeBytesNeeded)
 	if lookups := r.Lookups; lookups != nil {
 		fmt.Fprintf(table, "deep lookups\t%d rounds, %d misses, %d retries, %d fallbacks to a whole snapshot\n", lookups.Rounds, lookups.Misses, lookups.Retries, lookups.Fallbacks)
 	}

@@ -108,6 +108,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if r.report.MirrorBytesNeeded, err = r.environment.computeBytesNeeded(ctx, description.Cluster.Workers); err != nil {
 		return nil, err
 	}
+	if r.report.LakeBytesNeeded, err = r.environment.computeLakeBytesNeeded(description); err != nil {
+		return nil, err
+	}
 	if queries := description.Queries; queries != nil {
 		lastCheckpoint := description.Chain.Ledgers.LastCheckpoint()
 		r.workload, err = checker.NewWorkload(ctx, r.environment.reference, lastCheckpoint, queries.Zipf, description.GetRunSeed())

@@ -272,8 +272,10 @@ func (r *run) recordCosts(ctx context.Context) error {
 	r.sampleMemory()
 	counters, err := r.environment.mirrors.readCounters(ctx)
 	r.report.MirrorBytesFetched = 0
+	r.report.LakeBytesFetched = 0
 	for _, mirror := range counters {
-		r.report.MirrorBytesFetched += mirror.BodyBytes
+		r.report.MirrorBytesFetched += mirror.BodyBytes - mirror.LakeBytes
+		r.report.LakeBytesFetched += mirror.LakeBytes
 	}
 	return err
 }

@@ -47,7 +47,7 @@ func TestParseNamesKeyAndValue(t *testing.T) {
 		`{"chain":{"ledgers":99,"load":[[1]]}}`: `chain.load has the point "[1]"`,
 		`{"chain":{"ledgers":99,"mix":"Public"}}`:                                    `chain.mix="Public" is unknown`,
 		`{"chain":{"ledgers":99,"upgrades":[[0]]}}`:                                  `chain.upgrades has the point "[0]"`,
-		`{"chain":{"ledgers":99,"upgrades":[[0,20]]}}`:                               "chain.upgrades[0][1]=20 is out of range",
+		`{"chain":{"ledgers":99,"upgrades":[[0,31]]}}`:                               "chain.upgrades[0][1]=31 is out of range",
 		`{"chain":{"ledgers":99,"upgrades":[[0,1.5]]}}`:                              "expected a whole protocol number",
 		`{"chain":{"ledgers":99,"upgrades":[[0,9],[0.5,8]]}}`:                        "expected ascending fractions and protocols",
 		`{"chain":{"ledgers":99,"load":[[1,1],[0,1]]}}`:                              "chain.load[1][0]=0 is below",

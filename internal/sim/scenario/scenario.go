@@ -53,7 +53,9 @@ type Chain struct {
 	FailedTxFraction float64        `json:"failed_tx_fraction"`
 	Load             []LoadPoint    `json:"load"`
 	Mix              string         `json:"mix,omitempty"`      // empty means MixPayments
-	Upgrades         []Upgrade      `json:"upgrades,omitempty"` // empty means MaxProtocol from ledger 2
+	Upgrades         []Upgrade      `json:"upgrades,omitempty"` // empty means MaxClassicProtocol from ledger 2
+	// ContractFraction is the share of Soroban transactions after the upgrade to protocol 20.
+	ContractFraction float64 `json:"contract_fraction,omitempty"`
 }
 
 // Values of Chain.Mix.

@@ -9,8 +9,12 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// MaxProtocol is the newest protocol of a generated chain, and the default.
-const MaxProtocol = 19
+const (
+	// MaxProtocol is the newest protocol of a generated chain.
+	MaxProtocol = 30
+	// MaxClassicProtocol is the last protocol without contracts, and the default.
+	MaxClassicProtocol = 19
+)
 
 // firstUpgradeLedger is the first ledger that can hold an upgrade.
 const firstUpgradeLedger = 2
@@ -22,6 +26,13 @@ type Upgrade [2]float64
 var PublicUpgrades = []Upgrade{
 	{0, 1}, {0.1, 2}, {0.17, 3}, {0.19, 4}, {0.22, 5}, {0.23, 6}, {0.235, 7}, {0.245, 8}, {0.32, 9},
 	{0.43, 10}, {0.506, 11}, {0.55, 12}, {0.63, 13}, {0.682, 15}, {0.73, 16}, {0.75, 17}, {0.794, 18}, {0.86, 19},
+}
+
+// MainnetUpgrades has the public network's protocols up to 30 at roughly their share of its first 66M ledgers.
+var MainnetUpgrades = []Upgrade{
+	{0, 1}, {0.073, 2}, {0.124, 3}, {0.138, 4}, {0.16, 5}, {0.167, 6}, {0.171, 7}, {0.178, 8}, {0.233, 9},
+	{0.313, 10}, {0.368, 11}, {0.4, 12}, {0.458, 13}, {0.496, 15}, {0.531, 16}, {0.545, 17}, {0.577, 18}, {0.625, 19},
+	{0.765, 20}, {0.79, 21}, {0.829, 22}, {0.89, 23}, {0.901, 24}, {0.923, 25}, {0.946, 26}, {0.96, 27}, {0.975, 28}, {0.985, 29}, {0.993, 30},
 }
 
 // UnmarshalJSON implements json.Unmarshaler. It rejects any length but two.
@@ -37,19 +48,42 @@ func (u *Upgrade) UnmarshalJSON(data []byte) error {
 func (c *Chain) GetProtocolAfter(sequence chain.Sequence) uint32 {
 	// With offers, stellar-core refuses an upgrade past the protocol that introduces liabilities.
 	const liabilitiesProtocol = 10
-	protocol := c.findUpgrade(sequence)
-	if c.Mix == MixPublic && sequence >= firstUpgradeLedger && protocol < liabilitiesProtocol && c.findUpgrade(sequence+1) > liabilitiesProtocol {
+	protocol := c.stepThroughClassic(sequence)
+	needsLiabilities := c.Mix == MixPublic && sequence >= firstUpgradeLedger && protocol < liabilitiesProtocol
+	if needsLiabilities && c.stepThroughClassic(sequence+1) > liabilitiesProtocol {
 		return liabilitiesProtocol
 	}
 	return protocol
 }
+
+// stepThroughClassic is findUpgrade with MaxClassicProtocol in the ledger before the first one of a later protocol.
+func (c *Chain) stepThroughClassic(sequence chain.Sequence) uint32 {
+	protocol := c.findUpgrade(sequence)
+	isNeeded := sequence == firstUpgradeLedger || sequence > firstUpgradeLedger && protocol < MaxClassicProtocol
+	if isNeeded && c.findUpgrade(sequence+1) > MaxClassicProtocol {
+		return MaxClassicProtocol
+	}
+	return protocol
+}
+
+// FindContractUpgrade returns the first ledger whose header has protocol 20 or later, or one above MaxLedgers if there is none.
+func (c *Chain) FindContractUpgrade() chain.Sequence {
+	index := slices.IndexFunc(c.Upgrades, func(upgrade Upgrade) bool { return upgrade[1] > MaxClassicProtocol })
+	if index < 0 {
+		return math.MaxUint32
+	}
+	return max(c.GetLedgerAt(c.Upgrades[index][0]), firstUpgradeLedger+1)
+}
+
+// NeedsMeta reports whether c reaches a protocol that the node cannot execute.
+func (c *Chain) NeedsMeta() bool { return c.FindContractUpgrade() <= c.Ledgers }
 
 func (c *Chain) findUpgrade(sequence chain.Sequence) uint32 {
 	if sequence < firstUpgradeLedger {
 		return 0
 	}
 	if len(c.Upgrades) == 0 {
-		return MaxProtocol
+		return MaxClassicProtocol
 	}
 	for _, upgrade := range slices.Backward(c.Upgrades) {
 		if c.GetLedgerAt(upgrade[0]) <= sequence {
@@ -64,12 +98,16 @@ func (c *Chain) clearDefaults() {
 	if c.Mix == MixPayments {
 		c.Mix = ""
 	}
-	if len(c.Upgrades) == 0 || slices.Equal(c.Upgrades, []Upgrade{{0, MaxProtocol}}) {
+	if len(c.Upgrades) == 0 || slices.Equal(c.Upgrades, []Upgrade{{0, MaxClassicProtocol}}) {
 		c.Upgrades = nil
 	}
 }
 
 func (c *Chain) validateUpgrades(v *validator) {
+	checkRange(v, "chain.contract_fraction", c.ContractFraction, 0, 1)
+	if c.ContractFraction > 0 && (c.Mix != MixPublic || !c.NeedsMeta()) {
+		v.fail("chain.contract_fraction=%v expects chain.mix=%q and an upgrade to protocol 20 or later", c.ContractFraction, MixPublic)
+	}
 	for index, upgrade := range c.Upgrades {
 		checkRange(v, fmt.Sprintf("chain.upgrades[%d][0]", index), upgrade[0], 0, 1)
 		checkRange(v, fmt.Sprintf("chain.upgrades[%d][1]", index), upgrade[1], 1, MaxProtocol)

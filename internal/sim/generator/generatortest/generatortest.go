@@ -14,7 +14,9 @@ type Chain struct {
 	Directory         string
 	ArchiveDirectory  string
 	TrustedHashesPath string
-	Manifest          *generator.Manifest
+	// LakeDirectory has one ledger an object from generator.GetFirstLakeLedger on. It exists only if the chain reaches protocol 20.
+	LakeDirectory string
+	Manifest      *generator.Manifest
 }
 
 // Generate generates a chain with a constant mean load. Equal arguments give the same chain.
@@ -34,6 +36,17 @@ func NewPublicParameters(ledgers chain.Sequence, transactionsPerLedger float64) 
 	}
 }
 
+// NewContractParameters returns a chain with the public mix that is at protocol 19 for its first tenth, and then passes
+// through protocols 20 to 30 with 35% contract calls. With 700 ledgers of 10 transactions it has evictions and restorations.
+func NewContractParameters(ledgers chain.Sequence, transactionsPerLedger float64) scenario.Chain {
+	parameters := NewPublicParameters(ledgers, transactionsPerLedger)
+	parameters.ContractFraction = 0.35
+	parameters.Upgrades = []scenario.Upgrade{
+		{0, 19}, {0.1, 20}, {0.2, 21}, {0.3, 22}, {0.4, 23}, {0.55, 24}, {0.65, 25}, {0.7, 26}, {0.75, 27}, {0.8, 28}, {0.85, 29}, {0.9, 30},
+	}
+	return parameters
+}
+
 // GenerateFrom generates the chain with the given parameters.
 func GenerateFrom(t testing.TB, parameters scenario.Chain) *Chain {
 	t.Helper()
@@ -46,6 +59,7 @@ func GenerateFrom(t testing.TB, parameters scenario.Chain) *Chain {
 		Directory:         directory,
 		ArchiveDirectory:  generator.GetArchiveDirectory(directory),
 		TrustedHashesPath: generator.GetTrustedHashesPath(directory),
+		LakeDirectory:     generator.GetContractLakeDirectory(directory),
 		Manifest:          manifest,
 	}
 }
