@@ -25,8 +25,8 @@ func formatBalanceID(id xdr.ClaimableBalanceId) string {
 	return fmt.Sprintf("%08x%x", int32(id.Type), id.V0[:])
 }
 
-// formatSigner returns the strkey, or the XDR in base64 for a signed payload that has none.
-func formatSigner(key xdr.SignerKey) string {
+// FormatSigner returns the strkey, or the XDR in base64 for a signed payload that has none.
+func FormatSigner(key xdr.SignerKey) string {
 	if address, err := key.GetAddress(); err == nil {
 		return address
 	}

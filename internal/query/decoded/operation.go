@@ -22,7 +22,8 @@ type operation struct {
 	movements []movement.Movement
 }
 
-func describeOperation(transaction *movement.Transaction, index int) (Fields, error) {
+// DescribeOperation returns the fields of the operation with the zero-based index.
+func DescribeOperation(transaction *movement.Transaction, index int) (Fields, error) {
 	body := &transaction.Envelope.Operations()[index].Body
 	o := operation{
 		Fields:      Fields{"type": formatName(body.Type.String(), "OperationType"), "type_i": int32(body.Type), "result_code": nil},
@@ -250,17 +251,17 @@ func (o *operation) setOptions(options *xdr.SetOptionsOp) {
 		f["home_domain"] = *options.HomeDomain
 	}
 	if options.Signer != nil {
-		f["signer_key"], f["signer_weight"] = formatSigner(options.Signer.Key), options.Signer.Weight
+		f["signer_key"], f["signer_weight"] = FormatSigner(options.Signer.Key), options.Signer.Weight
 	}
 	f.setFlags("set_flags", options.SetFlags, accountFlagNames)
 	f.setFlags("clear_flags", options.ClearFlags, accountFlagNames)
 }
 
-// findSponsor returns the source of the sponsorship of account that is open at this operation.
-func (o *operation) findSponsor(account [32]byte) (movement.Address, bool) {
-	operations := o.transaction.Envelope.Operations()
-	for index := o.index - 1; index >= 0; index-- {
-		source, body := o.transaction.GetOperationSource(index), &operations[index].Body
+// FindOpenSponsor returns the account that sponsors the future reserves of the source of the operation with operationIndex.
+func FindOpenSponsor(transaction *movement.Transaction, operationIndex int) (movement.Address, bool) {
+	operations, account := transaction.Envelope.Operations(), transaction.GetOperationSource(operationIndex).Key
+	for index := operationIndex - 1; index >= 0; index-- {
+		source, body := transaction.GetOperationSource(index), &operations[index].Body
 		if begin := body.BeginSponsoringFutureReservesOp; begin != nil && *begin.SponsoredId.Ed25519 == account {
 			return source, true
 		} else if body.Type == xdr.OperationTypeEndSponsoringFutureReserves && source.Key == account {
@@ -276,13 +277,13 @@ func (o *operation) describeSponsorship(body *xdr.OperationBody) {
 	case xdr.OperationTypeBeginSponsoringFutureReserves:
 		f["sponsored_id"] = formatAccountID(body.BeginSponsoringFutureReservesOp.SponsoredId)
 	case xdr.OperationTypeEndSponsoringFutureReserves:
-		if sponsor, isFound := o.findSponsor(o.source.Key); isFound {
+		if sponsor, isFound := FindOpenSponsor(o.transaction, o.index); isFound {
 			f.setAccount("begin_sponsor", sponsor)
 		}
 	case xdr.OperationTypeRevokeSponsorship:
 		switch signer, key := body.RevokeSponsorshipOp.Signer, body.RevokeSponsorshipOp.LedgerKey; {
 		case signer != nil:
-			f["signer_account_id"], f["signer_key"] = formatAccountID(signer.AccountId), formatSigner(signer.SignerKey)
+			f["signer_account_id"], f["signer_key"] = formatAccountID(signer.AccountId), FormatSigner(signer.SignerKey)
 		case key.Account != nil:
 			f["account_id"] = formatAccountID(key.Account.AccountId)
 		case key.ClaimableBalance != nil:

@@ -46,6 +46,21 @@ func DecodeTransaction(stored *ledgerview.Transaction, networkID chain.Hash) (*T
 	if err != nil {
 		return nil, err
 	}
+	described, err := DescribeTransaction(parsed)
+	if err != nil {
+		return nil, err
+	}
+	described.Operations = make([]Fields, described.OperationCount)
+	for index := range described.Operations {
+		if described.Operations[index], err = DescribeOperation(parsed, index); err != nil {
+			return nil, fmt.Errorf("decode operation %d of transaction %s: %w", index, stored.Hash, err)
+		}
+	}
+	return described, nil
+}
+
+// DescribeTransaction returns all fields of parsed but Operations.
+func DescribeTransaction(parsed *movement.Transaction) (*Transaction, error) {
 	envelope, result := &parsed.Envelope, &parsed.Result.Result
 	described := &Transaction{
 		SequenceNumber: envelope.SeqNum(), FeeCharged: computeNetFee(parsed), MaxFee: int64(envelope.Fee()),
@@ -65,17 +80,11 @@ func DecodeTransaction(stored *ledgerview.Transaction, networkID chain.Hash) (*T
 		described.InnerResultCode = formatTransactionCode(result.InnerResultPair.Result.Result.Code)
 	}
 	if envelope.Memo().Type != xdr.MemoTypeMemoNone {
-		memo, err := ledgerview.GetMemo(stored.Envelope)
+		memo, err := ledgerview.GetMemo(parsed.Stored.Envelope)
 		if described.Memo = &memo; err != nil {
 			return nil, err
 		} else if envelope.Memo().Text != nil {
 			described.MemoBytes = []byte(memo)
-		}
-	}
-	described.Operations = make([]Fields, described.OperationCount)
-	for index := range described.Operations {
-		if described.Operations[index], err = describeOperation(parsed, index); err != nil {
-			return nil, fmt.Errorf("decode operation %d of transaction %s: %w", index, stored.Hash, err)
 		}
 	}
 	return described, nil
@@ -122,7 +131,7 @@ func describePreconditions(envelope *xdr.TransactionEnvelope) Fields {
 	}
 	signers := []string{}
 	for _, signer := range conditions.ExtraSigners {
-		signers = append(signers, formatSigner(signer))
+		signers = append(signers, FormatSigner(signer))
 	}
 	fields["min_account_sequence_age"], fields["min_account_sequence_ledger_gap"], fields["extra_signers"] = fmt.Sprint(uint64(conditions.MinSeqAge)), conditions.MinSeqLedgerGap, signers
 	return fields

@@ -120,6 +120,11 @@ func GetMemo(envelope []byte) (string, error) {
 	})
 }
 
+// VisitCounterparties visits the accounts that an operation names beside its source. It uses Must accessors.
+func VisitCounterparties(body xdr.OperationBodyView, visit func(Account)) {
+	accountVisitor(visit).visitCounterparties(body)
+}
+
 type accountVisitor func(Account)
 
 func (visit accountVisitor) visitCounterparties(body xdr.OperationBodyView) {

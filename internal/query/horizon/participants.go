@@ -1,0 +1,168 @@
+package horizon
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/stellar/go-stellar-sdk/strkey"
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/query/decoded"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
+)
+
+// This file has Horizon's rule for the accounts that list a record. It is narrower than that of the
+// index and of /v1/, which also count crossed offers, inflation and the arguments of a contract call.
+
+// accountVisitor may receive an account more than once.
+type accountVisitor = func(account [32]byte)
+
+// hasAccount reports whether account is nil, or visitAccounts visits it.
+func hasAccount(account *[32]byte, visitAccounts func(accountVisitor)) bool {
+	if account == nil {
+		return true
+	}
+	isVisited := false
+	visitAccounts(func(visited [32]byte) { isVisited = isVisited || visited == *account })
+	return isVisited
+}
+
+func (t *parsedTransaction) isOperationSelected(index int, selection *Selection) bool {
+	if !selection.IDs.contains(t.id+ID(index+1)) || (selection.Collection == Payments && !t.isPayment(index)) {
+		return false
+	}
+	return hasAccount(selection.Account, func(visit accountVisitor) {
+		t.visitOperationParticipants(index, visit)
+		t.visitEventParticipants(visit)
+	})
+}
+
+func (t *parsedTransaction) isPayment(index int) bool {
+	switch t.Envelope.Operations()[index].Body.Type {
+	case xdr.OperationTypeCreateAccount, xdr.OperationTypePayment, xdr.OperationTypeAccountMerge,
+		xdr.OperationTypePathPaymentStrictReceive, xdr.OperationTypePathPaymentStrictSend:
+		return true
+	case xdr.OperationTypeInvokeHostFunction:
+		return slices.ContainsFunc(t.Movements, func(current movement.Movement) bool { return current.OperationIndex == index })
+	default:
+		return false
+	}
+}
+
+func (t *parsedTransaction) isContractCall() bool {
+	operations := t.Envelope.Operations()
+	return len(operations) == 1 && operations[0].Body.Type == xdr.OperationTypeInvokeHostFunction
+}
+
+// visitParticipants visits the accounts that list the transaction.
+func (t *parsedTransaction) visitParticipants(visit accountVisitor) {
+	visit(movement.NewMuxedAddress(t.Envelope.SourceAccount()).Key)
+	visit(movement.NewMuxedAddress(t.Envelope.FeeAccount()).Key)
+	for index := range t.Envelope.Operations() {
+		t.visitOperationParticipants(index, visit)
+	}
+}
+
+// visitEventParticipants visits the accounts that a contract call debits or credits by the events of asset contracts.
+// They list the operation. They list the transaction only if one of their entries changed, which an issuer's does not.
+func (t *parsedTransaction) visitEventParticipants(visit accountVisitor) {
+	if !t.isContractCall() {
+		return
+	}
+	for index := range t.Movements {
+		current := &t.Movements[index]
+		isDebit := current.Type != movement.TypeContractMint
+		isCredit := current.Type == movement.TypeContractMint || current.Type == movement.TypeContractTransfer
+		if current.OperationIndex == 0 && isDebit && current.From.Kind == strkey.VersionByteAccountID {
+			visit(current.From.Key)
+		}
+		if isCredit && current.To.Kind == strkey.VersionByteAccountID {
+			visit(current.To.Key)
+		}
+	}
+}
+
+// visitOperationParticipants visits the accounts that list both the operation with index and its transaction.
+func (t *parsedTransaction) visitOperationParticipants(index int, visit accountVisitor) {
+	visit(t.GetOperationSource(index).Key)
+	if sponsor, isPresent := t.sponsors[index]; isPresent {
+		visit(sponsor)
+	}
+	switch t.Envelope.Operations()[index].Body.Type {
+	case xdr.OperationTypeEndSponsoringFutureReserves:
+		if sponsor, isFound := decoded.FindOpenSponsor(t.Transaction, index); isFound && t.Result.Successful() {
+			visit(sponsor.Key)
+		}
+	case xdr.OperationTypeInvokeHostFunction:
+		for changeIndex := range t.Changes {
+			change := &t.Changes[changeIndex]
+			if owner, hasOwner := ledgerview.GetOwner(change.Key); hasOwner && change.Stage == ledgerview.StageOperation {
+				visit(owner)
+			}
+		}
+	default:
+		ledgerview.VisitCounterparties(t.bodies[index], func(account ledgerview.Account) { visit(account.Key) })
+	}
+}
+
+// findSponsors sets t.sponsors. Of an operation's changes, the one with the lowest key decides.
+func (t *parsedTransaction) findSponsors() error {
+	var decidingKey []byte
+	for changeIndex := range t.Changes {
+		change := &t.Changes[changeIndex]
+		if change.Stage != ledgerview.StageOperation {
+			continue
+		}
+		if _, isFound := t.sponsors[change.OperationIndex]; isFound && bytes.Compare(decidingKey, change.Key) <= 0 {
+			continue
+		}
+		sponsor, err := t.findNewSponsor(change)
+		if err != nil {
+			return fmt.Errorf("read sponsor of operation %d of transaction %s: %w", change.OperationIndex, t.stored.Hash, err)
+		}
+		if sponsor == nil {
+			continue
+		}
+		if t.sponsors == nil {
+			t.sponsors = map[int][32]byte{}
+		}
+		t.sponsors[change.OperationIndex] = *sponsor.Ed25519
+		decidingKey = change.Key
+	}
+	return nil
+}
+
+// findNewSponsor returns the sponsor of the entry that change creates, or the new sponsor of the signer that its operation sets, or nil.
+func (t *parsedTransaction) findNewSponsor(change *ledgerview.Change) (*xdr.AccountId, error) {
+	var before, after xdr.LedgerEntry
+	if change.IsCreation && change.GetEntryType() <= xdr.LedgerEntryTypeClaimableBalance {
+		err := after.UnmarshalBinary(change.After)
+		return after.SponsoringID(), err
+	}
+	options := t.Envelope.Operations()[change.OperationIndex].Body.SetOptionsOp
+	isAccountUpdate := change.GetEntryType() == xdr.LedgerEntryTypeAccount && change.Before != nil && change.After != nil
+	if options == nil || options.Signer == nil || !isAccountUpdate {
+		return nil, nil
+	}
+	if err := errors.Join(before.UnmarshalBinary(change.Before), after.UnmarshalBinary(change.After)); err != nil {
+		return nil, err
+	}
+	previous := findSignerSponsor(before.Data.Account, options.Signer.Key)
+	sponsor := findSignerSponsor(after.Data.Account, options.Signer.Key)
+	if previous != nil && sponsor != nil && previous.Equals(*sponsor) {
+		return nil, nil
+	}
+	return sponsor, nil
+}
+
+func findSignerSponsor(account *xdr.AccountEntry, key xdr.SignerKey) *xdr.AccountId {
+	for index, sponsor := range account.SignerSponsoringIDs() {
+		if index < len(account.Signers) && account.Signers[index].Key.Equals(key) {
+			return sponsor
+		}
+	}
+	return nil
+}
