@@ -32,6 +32,7 @@ require (
 	github.com/aws/aws-sdk-go-v2/service/signin v1.14.3 // indirect
 	github.com/go-chi/chi v4.1.2+incompatible // indirect
 	github.com/gorilla/schema v1.4.1 // indirect
+	github.com/manucorporat/sse v0.0.0-20160126180136-ee05b128a739 // indirect
 	golang.org/x/net v0.62.0 // indirect
 )
 

@@ -1,5 +1,5 @@
 // Package query serves the public, read-only HTTP API of a node: /v1/, Stellar
-// RPC at /rpc, the history archive at /archive/, the status page, metrics and the
+// RPC at /rpc, Horizon's API at /horizon, the history archive at /archive/, the status page, metrics and the
 // probes. docs/api.md is its reference. Stored XDR is copied into replies without being decoded.
 package query
 
@@ -13,11 +13,16 @@ import (
 	"iter"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	sdkhorizon "github.com/stellar/go-stellar-sdk/protocols/horizon"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/admission"
+	"ledgersync/internal/query/horizon"
 	"ledgersync/internal/query/statuspage"
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/stellar/archive"
@@ -90,7 +95,7 @@ type Options struct {
 	MaxPageBytes int
 	// MemoryBytes is the budget of all requests in progress. The default is GetDefaultMemoryBytes.
 	MemoryBytes int64
-	// CORSOrigins lists the origins, or "*", that may call /rpc from a browser.
+	// CORSOrigins lists the origins, or "*", that may call /rpc and /horizon from a browser.
 	CORSOrigins []string
 }
 
@@ -103,6 +108,12 @@ type Handler struct {
 
 	genesisEntry atomic.Pointer[[]byte] // computed on first use
 	shadows      segment.ShadowCache
+
+	feed           ledgerFeed
+	getStreamLimit func() int
+	// knownAccounts has accounts that are participants of a stitched transaction, which they stay.
+	knownAccounts *lru.Cache[[32]byte, struct{}]
+	feeStats      atomic.Pointer[sdkhorizon.FeeStats] // of the latest request
 
 	memory, streamMemory, bodyMemory, parserMemory *admission.Budget
 }
@@ -117,6 +128,8 @@ func NewHandler(backend Backend, options Options) *Handler {
 		memory: admission.NewBudget(options.MemoryBytes), streamMemory: admission.NewBudget(options.MemoryBytes),
 		bodyMemory: admission.NewBudget(bodyMemoryBytes), parserMemory: admission.NewBudget(bodyMemoryBytes),
 	}
+	h.getStreamLimit = sync.OnceValue(computeStreamLimit)
+	h.knownAccounts, _ = lru.New[[32]byte, struct{}](knownAccountCount) // fails only for a size below 1
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
 	h.handleJSON("GET /v1/watermark", costOfStatus, h.getWatermark)
 	h.handleJSON("GET /v1/ledgers/{sequence}", costOfLedger, h.getLedger)
@@ -142,6 +155,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	h.addReportRoutes()
 	h.addAuditRoutes()
 	h.addCloneRoutes()
+	h.addHorizonRoutes()
 	h.mux.HandleFunc("/", serveUnknownRoute)
 	return h
 }
@@ -151,7 +165,8 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	switch {
 	case len(request.RequestURI) > maxRequestURIBytes:
-		writeError(writer, newArgumentError("request URI has %d bytes, the limit is %d", len(request.RequestURI), maxRequestURIBytes))
+		failure := newArgumentError("request URI has %d bytes, the limit is %d", len(request.RequestURI), maxRequestURIBytes)
+		writeRefusal(writer, request, failure)
 	case h.applyCORS(writer, request):
 	case !h.isAuthorized(request):
 		writer.Header().Set("WWW-Authenticate", "Bearer")
@@ -159,7 +174,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			statuspage.WritePage(writer, http.StatusUnauthorized) // it has no data, and asks for the token
 			return
 		}
-		writeError(writer, &apiError{http.StatusUnauthorized, "unauthenticated", "the Authorization header has no valid bearer token"})
+		writeRefusal(writer, request, &apiError{http.StatusUnauthorized, "unauthenticated", "the Authorization header has no valid bearer token"})
 	default:
 		h.mux.ServeHTTP(writer, request)
 	}
@@ -173,6 +188,9 @@ func (h *Handler) isAuthorized(request *http.Request) bool {
 	_, token, isBasic := request.BasicAuth()
 	if scheme, credentials, _ := strings.Cut(request.Header.Get("Authorization"), " "); !isBasic && strings.EqualFold(scheme, "Bearer") {
 		token = credentials
+	}
+	if token == "" && horizon.HasPathPrefix(request) {
+		token = request.Header.Get("X-Auth-Token") // the option authToken of the JavaScript SDK
 	}
 	expected, actual := sha256.Sum256([]byte(h.options.BearerToken)), sha256.Sum256([]byte(token))
 	return subtle.ConstantTimeCompare(expected[:], actual[:]) == 1

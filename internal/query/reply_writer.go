@@ -43,6 +43,8 @@ type replyWriter struct {
 	handler *Handler
 	request *http.Request
 	output  http.ResponseWriter
+	// writeError writes the reply that replaces a failed one.
+	writeError func(http.ResponseWriter, error)
 	// header and statusCode are sent with the first page, so an earlier error can replace them.
 	header     http.Header
 	statusCode int
@@ -81,7 +83,10 @@ func (c *checksummedBytes) add(data []byte, isStored bool) {
 
 // newReplyWriter returns the writer of the reply to request. The caller must call finish.
 func (h *Handler) newReplyWriter(output http.ResponseWriter, request *http.Request) *replyWriter {
-	return &replyWriter{handler: h, request: request, output: output, header: http.Header{}, backlog: endpoint.GetBacklog(request.Context())}
+	return &replyWriter{
+		handler: h, request: request, output: output, writeError: writeError,
+		header: http.Header{}, backlog: endpoint.GetBacklog(request.Context()),
+	}
 }
 
 func (w *replyWriter) Header() http.Header { return w.header }
@@ -293,7 +298,7 @@ func (w *replyWriter) finish(err error) {
 	case errors.Is(w.sendErr, http.ErrBodyNotAllowed):
 	case err != nil:
 		w.truncate(0)
-		writeError(w.output, err)
+		w.writeError(w.output, err)
 	default:
 		w.flushPage()
 	}

@@ -38,8 +38,13 @@ type limitedListener struct {
 	idle  list.List // of *connection, longest idle first
 }
 
+// GetConnectionLimit returns the number of connections that one port keeps open.
+func GetConnectionLimit() int {
+	return int(min(int64(machine.GetDescriptorLimit())/4, machine.GetMemoryBytes()/memoryPerConnectionBytes, maxConnections))
+}
+
 func newLimitedListener(ctx context.Context, listener net.Listener) *limitedListener {
-	slotCount := min(int64(machine.GetDescriptorLimit())/4, machine.GetMemoryBytes()/memoryPerConnectionBytes, maxConnections)
+	slotCount := GetConnectionLimit()
 	return &limitedListener{Listener: listener, ctx: ctx, writeTimeout: defaultWriteTimeout, slots: make(chan struct{}, slotCount)}
 }
 

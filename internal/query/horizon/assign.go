@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,9 +20,13 @@ func getFieldIndexes(structType reflect.Type) map[string][]int {
 		return cached.(map[string][]int)
 	}
 	indexes := map[string][]int{}
-	for _, field := range reflect.VisibleFields(structType) {
+	for field := range structType.Fields() { // reflect.VisibleFields omits an asset's Type, which the operation's Type shadows.
 		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
 			indexes[name] = field.Index
+		} else if field.Anonymous {
+			for name, index := range getFieldIndexes(field.Type) {
+				indexes[name] = slices.Concat(field.Index, index)
+			}
 		}
 	}
 	fieldIndexes.Store(structType, indexes)

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,40 @@ type Selection struct {
 	// Account, if not nil, must be a participant.
 	Account                                         *[32]byte
 	IsDescending, IncludesFailed, JoinsTransactions bool
+}
+
+// NewSelection returns all records of successful transactions, in ascending order.
+func NewSelection(collection Collection) Selection {
+	return Selection{Collection: collection, IDs: IDRange{NewLedgerID(FirstLedger), MaxID}}
+}
+
+// GetLedgers returns the ledgers up to last that s may have records of.
+func (s *Selection) GetLedgers(last chain.Sequence) chain.Range {
+	if s.IDs.IsEmpty() {
+		return chain.Range{First: 1}
+	}
+	ledgers := chain.Range{First: s.IDs.First.GetLedger(), Last: min(s.IDs.Last.GetLedger(), last)}
+	if s.Collection == Ledgers && s.IDs.First > NewLedgerID(ledgers.First) {
+		ledgers.First++
+	}
+	return ledgers
+}
+
+// SelectTransactions returns the transactions that s needs of a ledger, unless it may need all. Their meta is
+// omitted where most do not need it, so the caller reads it again with all meta if LacksMeta is true of one.
+func (s *Selection) SelectTransactions() (part ledgerview.Selection, isPartial bool) {
+	part = ledgerview.Selection{Account: s.Account, MetaScope: ledgerview.MetaOfAll}
+	if s.Collection == Payments && !s.JoinsTransactions {
+		part.MetaScope = ledgerview.MetaOfContractTransactions
+	}
+	if s.Collection != Ledgers && s.IDs.First>>transactionShift == s.IDs.Last>>transactionShift {
+		position := int(s.IDs.First & math.MaxUint32 >> transactionShift)
+		if position > 0 {
+			part.Indexes = []int{position - 1}
+		}
+		return part, true
+	}
+	return part, s.Account != nil
 }
 
 // Advance removes the records up to id, in the order of s.

@@ -135,7 +135,7 @@ func adaptFlags(fields decoded.Fields, name string) {
 	}
 	fields[name] = fields[name].([]uint32)[:len(names)]
 	if index := slices.Index(names, "authorized_to_maintain_liabilities"); index >= 0 {
-		names[index] = "authorized_to_maintain_liabilites" //nolint:misspell // as in Horizon
+		names[index] = "authorized_to_maintain_liabilites"
 	}
 }
 

@@ -69,7 +69,7 @@ func getParameter(request *http.Request, name string) string {
 
 // ParsePageRequest reads a request whose Form is set. Like Horizon, it ignores unknown parameters.
 func ParsePageRequest(request *http.Request, collection Collection) (*PageRequest, error) {
-	page := &PageRequest{Selection: Selection{Collection: collection, IDs: IDRange{NewLedgerID(FirstLedger), MaxID}}}
+	page := &PageRequest{Selection: NewSelection(collection)}
 	if err := page.parsePaging(request); err != nil || collection == Ledgers {
 		return page, err
 	}

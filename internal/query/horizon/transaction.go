@@ -64,6 +64,15 @@ func (t *transaction) parse() (*parsedTransaction, error) {
 	})
 }
 
+// LacksMeta reports whether stored has no meta, although its operations or their participants may depend on it.
+func LacksMeta(stored *ledgerview.Transaction) bool {
+	if stored.Meta != nil || !stored.IsSuccessful() {
+		return false
+	}
+	bodies, _ := listOperationBodies(stored.Envelope) // parse reports the error
+	return slices.ContainsFunc(bodies, dependsOnMeta)
+}
+
 func listOperationBodies(envelope []byte) ([]xdr.OperationBodyView, error) {
 	return xdr.Try(func() (bodies []xdr.OperationBodyView) {
 		for operation := range xdr.TransactionEnvelopeView(envelope).MustTransaction().MustOperations().MustIter() {

@@ -1,0 +1,315 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"net/http"
+	"slices"
+	"sync"
+
+	"ledgersync/internal/query/horizon"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/store/reader"
+)
+
+const (
+	// maxUnindexedLedgers is the longest range that is read without asking the index which of its ledgers have transactions.
+	maxUnindexedLedgers = 8
+	// knownAccountCount bounds Handler.knownAccounts.
+	knownAccountCount = 1 << 14
+	// recordExpansion is the memory of a page over that of its records, which includes the JSON of the largest.
+	recordExpansion = 2
+)
+
+var horizonRoles = map[horizon.Collection]index.Role{
+	horizon.Transactions: index.RoleTransaction, horizon.Operations: index.RoleOperation, horizon.Payments: index.RolePayment,
+}
+
+// searchHorizonLedgers yields, in the order of selection, the ledgers up to last that may have its records.
+func (h *Handler) searchHorizonLedgers(ctx context.Context, selection *horizon.Selection, last chain.Sequence, expectedCount int,
+) iter.Seq2[chain.Sequence, error] {
+	within, order := selection.GetLedgers(last), index.Ascending
+	if selection.IsDescending {
+		order = index.Descending
+	}
+	if selection.Account != nil && within.Count() > 0 {
+		key := index.NewParticipantKey(*selection.Account, horizonRoles[selection.Collection], selection.IncludesFailed)
+		return h.backend.SearchLedgers(ctx, key, within, order, expectedCount+1)
+	}
+	return func(yield func(chain.Sequence, error) bool) {
+		if selection.Collection != horizon.Ledgers && within.Count() > maxUnindexedLedgers {
+			networkID, err := h.getNetworkID()
+			if err != nil {
+				yield(0, err)
+				return
+			}
+			// Each transaction has a fee event of the native asset's contract.
+			key := index.NewContractKey(ledgerview.NativeAsset.ComputeContractID(networkID))
+			h.backend.SearchLedgers(ctx, key, within, order, expectedCount+1)(yield)
+			return
+		}
+		for offset := range chain.Sequence(within.Count()) {
+			sequence := within.First + offset
+			if selection.IsDescending {
+				sequence = within.Last - offset
+			}
+			if !yield(sequence, nil) {
+				return
+			}
+		}
+	}
+}
+
+// convertLedger returns the records of all transactions of stored.
+func (h *Handler) convertLedger(stored *reader.Ledger) (*horizon.Ledger, error) {
+	networkID, err := h.getNetworkID()
+	if err != nil {
+		return nil, err
+	}
+	transactions, err := stored.GetTransactions(networkID)
+	content := horizon.LedgerContent{Sequence: stored.Sequence, CloseTime: stored.CloseTime, Header: stored.Header, Transactions: transactions}
+	return horizon.NewLedger(content, networkID), err
+}
+
+// convertTransactions returns the records of some transactions of the ledger sequence.
+func (h *Handler) convertTransactions(sequence chain.Sequence, transactions ...reader.Transaction) (*horizon.Ledger, error) {
+	content := horizon.LedgerContent{Sequence: sequence, Transactions: make([]ledgerview.Transaction, len(transactions))}
+	for transactionIndex := range transactions {
+		content.CloseTime = transactions[transactionIndex].CloseTime
+		content.Transactions[transactionIndex] = transactions[transactionIndex].Transaction
+	}
+	networkID, err := h.getNetworkID()
+	return horizon.NewLedger(content, networkID), err
+}
+
+// readHorizonLedger reads the part of a ledger that selection needs.
+func (h *Handler) readHorizonLedger(ctx context.Context, selection *horizon.Selection, sequence chain.Sequence) (*horizon.Ledger, error) {
+	part, isPartial := selection.SelectTransactions()
+	if !isPartial {
+		stored, err := h.readLedger(ctx, sequence)
+		if err != nil {
+			return nil, err
+		}
+		return h.convertLedger(stored)
+	}
+	if err := reserveMemory(ctx, 0); err != nil {
+		return nil, err
+	}
+	excerpt, err := h.backend.ReadExcerpt(ctx, sequence, part)
+	lacksMeta := func(transaction reader.Transaction) bool { return horizon.LacksMeta(&transaction.Transaction) }
+	if err == nil && slices.ContainsFunc(excerpt.Transactions, lacksMeta) {
+		part.MetaScope = ledgerview.MetaOfAll
+		excerpt, err = h.backend.ReadExcerpt(ctx, sequence, part)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h.convertTransactions(sequence, excerpt.Transactions...)
+}
+
+// recordScan reads the records of a selection in order, up to a limit.
+type recordScan struct {
+	// Selection is the records that remain.
+	horizon.Selection
+	remainingCount int
+}
+
+// visitLedger passes the records of ledger to visit until that returns false, and reports whether the scan continues.
+func (s *recordScan) visitLedger(ledger *horizon.Ledger, visit func(*horizon.Record) bool) (bool, error) {
+	for record, err := range ledger.ListRecords(s.Selection) {
+		if err != nil {
+			return false, err
+		}
+		s.Advance(record.ID)
+		s.remainingCount--
+		if !visit(record) || s.remainingCount == 0 {
+			return false, nil
+		}
+	}
+	s.AdvancePastLedger(ledger.Sequence)
+	return true, nil
+}
+
+// scanRecords passes the records up to the ledger last to visit, until that returns false. After an error, scan has the remaining ones.
+func (h *Handler) scanRecords(ctx context.Context, scan *recordScan, last chain.Sequence, visit func(*horizon.Record) bool) error {
+	selection, initialCount, ledgerCount := scan.Selection, scan.remainingCount, 0
+	if initialCount == 0 {
+		return nil
+	}
+	// It reads as many ledgers at once as the remaining records are likely to need.
+	getWindow := func() int { return scan.remainingCount * ledgerCount / max(initialCount-scan.remainingCount, 1) }
+	read := func(ctx context.Context, sequence chain.Sequence) (*horizon.Ledger, error) {
+		return h.readHorizonLedger(ctx, &selection, sequence)
+	}
+	for ledger, err := range mapLedgers(ctx, h.searchHorizonLedgers(ctx, &selection, last, initialCount), getWindow, read) {
+		if err != nil {
+			return err
+		}
+		ledgerCount++
+		if isContinued, err := scan.visitLedger(ledger, visit); !isContinued {
+			return err
+		}
+	}
+	if selection.IsDescending {
+		scan.AdvancePastLedger(horizon.FirstLedger)
+	} else {
+		scan.AdvancePastLedger(last)
+	}
+	return nil
+}
+
+// appendRecords appends the records up to the ledger last, within the memory of the request.
+func (h *Handler) appendRecords(ctx context.Context, records []*horizon.Record, scan *recordScan, last chain.Sequence,
+) ([]*horizon.Record, error) {
+	var previous *horizon.Record
+	var sizeBytes int
+	for _, record := range records {
+		sizeBytes += record.GetMemoryBytes(previous)
+		previous = record
+	}
+	var memoryError error
+	err := h.scanRecords(ctx, scan, last, func(record *horizon.Record) bool {
+		sizeBytes += record.GetMemoryBytes(previous)
+		previous = record
+		records = append(records, record)
+		memoryError = reserveMemory(ctx, recordExpansion*int64(sizeBytes))
+		return memoryError == nil
+	})
+	return records, cmp.Or(err, memoryError)
+}
+
+// resolveFilters applies the parts of page that depend on the node, and returns a 404 for a ledger or a transaction that does not exist.
+func (h *Handler) resolveFilters(ctx context.Context, page *horizon.PageRequest) error {
+	if page.IsCursorNow {
+		end, err := h.confirmEndOfHistory(ctx)
+		if err != nil {
+			return err
+		}
+		page.ResolveNow(end.Watermark.Ledger)
+	}
+	if page.Ledger != nil {
+		return h.requireHorizonLedger(ctx, *page.Ledger)
+	}
+	if page.Transaction == nil {
+		return nil
+	}
+	found, err := h.findHorizonTransaction(ctx, *page.Transaction)
+	if err == nil {
+		page.IDs = page.IDs.Intersect(horizon.NewTransactionRange(found.Ledger, found.Index))
+	}
+	return err
+}
+
+// requireHistory returns a 404 if account, unless that is nil, is no participant of any transaction.
+func (h *Handler) requireHistory(ctx context.Context, account *[32]byte) error {
+	if account == nil || h.knownAccounts.Contains(*account) {
+		return nil
+	}
+	selection := horizon.NewSelection(horizon.Transactions)
+	selection.Account = account
+	selection.IncludesFailed = true
+	records, _, err := h.readPage(ctx, selection, 1)
+	if err == nil && len(records) == 0 {
+		// The event of an asset contract makes an account the participant of an operation alone.
+		selection.Collection = horizon.Payments
+		records, _, err = h.readPage(ctx, selection, 1)
+	}
+	if err != nil {
+		return err
+	}
+	if len(records) == 0 {
+		return horizon.ErrNotFound
+	}
+	h.knownAccounts.Add(*account, struct{}{})
+	return nil
+}
+
+// readPage returns limit records, or fewer if history ends there, and the last ledger that it considered.
+// It needs a quorum only if a ledger above those that the store knows could change the page.
+func (h *Handler) readPage(ctx context.Context, selection horizon.Selection, limit int,
+) (records []*horizon.Record, last chain.Sequence, err error) {
+	scan := &recordScan{selection, limit}
+	last = h.backend.GetReportedLedger()
+	isBounded := selection.IDs.IsEmpty() || selection.IDs.Last.GetLedger() <= last
+	if isBounded || !selection.IsDescending {
+		records, err = h.appendRecords(ctx, nil, scan, last)
+		if err != nil || isBounded || scan.remainingCount == 0 {
+			return records, last, err
+		}
+	}
+	end, lagError := h.confirmEndOfHistory(ctx)
+	if _, isStale := errors.AsType[*horizon.Problem](lagError); lagError != nil && !isStale {
+		return nil, 0, lagError
+	}
+	last = end.Watermark.Ledger
+	isBounded = selection.IDs.Last.GetLedger() <= last
+	if lagError != nil && !isBounded && selection.IsDescending {
+		return nil, 0, lagError
+	}
+	records, err = h.appendRecords(ctx, records, scan, last)
+	if err == nil && !isBounded && scan.remainingCount > 0 {
+		err = lagError
+	}
+	return records, last, err
+}
+
+// pageRemainder is the resume point of a page: the records that a slow client has yet to get.
+type pageRemainder struct {
+	scan         recordScan
+	last         chain.Sequence
+	writtenCount int
+}
+
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (h *Handler) serveHorizonPage(ctx context.Context, writer *replyWriter, request *http.Request, collection horizon.Collection) error {
+	base := horizon.GetBaseURL(request)
+	if remainder, isResumed := writer.resumePoint.(pageRemainder); isResumed {
+		records, err := h.appendRecords(ctx, nil, new(remainder.scan), remainder.last)
+		if err != nil {
+			return err
+		}
+		return writeRecords(writer, base, records, remainder)
+	}
+	page, err := horizon.ParsePageRequest(request, collection)
+	if err == nil {
+		err = h.resolveFilters(ctx, page)
+	}
+	if err != nil {
+		return err
+	}
+	records, last, err := h.readPage(ctx, page.Selection, page.Limit)
+	if err == nil && len(records) == 0 {
+		err = h.requireHistory(ctx, page.Account)
+	}
+	if err != nil {
+		return err
+	}
+	_, _ = writer.Write(page.AppendPageStart(nil, base, horizon.GetRoutePath(request), request.Form, records)) // writer keeps the error
+	return writeRecords(writer, base, records, pageRemainder{scan: recordScan{page.Selection, len(records)}, last: last})
+}
+
+// writeRecords writes the records that remainder selects, and the end of their page.
+func writeRecords(writer *replyWriter, base horizon.BaseURL, records []*horizon.Record, remainder pageRemainder) error {
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	for _, record := range records {
+		writer.setResumePoint(remainder)
+		*buffer = (*buffer)[:0]
+		if remainder.writtenCount > 0 {
+			*buffer = append(*buffer, ',')
+		}
+		*buffer = record.AppendJSON(*buffer, base)
+		if err := writer.writeStored(*buffer); err != nil {
+			return err
+		}
+		remainder.scan.Advance(record.ID)
+		remainder.scan.remainingCount--
+		remainder.writtenCount++
+	}
+	return writer.writeStored([]byte(horizon.PageEnd))
+}
