@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -147,10 +146,8 @@ func spanShards(serverOptions *mirrorserver.Options, shard generator.Shard, opti
 	if len(options.indexes) > 1 || serverOptions.Mirror.ForkFrom != nil {
 		return errors.New("a mirror on several machines needs one --index for each process, and cannot have fork_from")
 	}
-	for _, peerURL := range options.peerURLs {
-		if parsed, err := url.Parse(peerURL); err != nil || parsed.Scheme != "http" || parsed.Host == "" {
-			return fmt.Errorf("%q is invalid, expected http://HOST:PORT", peerURL)
-		}
+	if err := checkPeerURLs(options.peerURLs); err != nil {
+		return err
 	}
 	serverOptions.Mirror.MegabitsPerSecond /= float64(shard.Count)
 	serverOptions.FindPeer = func(path string) string {

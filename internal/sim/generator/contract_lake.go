@@ -31,19 +31,14 @@ func GetFirstLakeLedger(parameters *scenario.Chain) chain.Sequence {
 	return max(upgrade.CheckpointRange().First, sep54.FirstLedger)
 }
 
-// writeLakeObjects writes those of ledgers that s holds into the lake in directory, and returns their size.
-func (s Shard) writeLakeObjects(directory string, config sep54.Config, ledgers []ClosedLedger) (totalBytes int64, err error) {
+// writeLakeObjects writes an object of the contract lake for each of ledgers.
+func writeLakeObjects(sink fileSink, config sep54.Config, ledgers []ClosedLedger) error {
 	for index := range ledgers {
 		ledger := &ledgers[index]
-		path := config.GetPath(ledger.Sequence)
-		if s.FindOwner(LakePrefix+path) != s.Index {
-			continue
+		encode := func() []byte { return sep54.EncodeBatch(ledger.Sequence, [][]byte{ledger.EncodeMeta()}) }
+		if err := writeContent(sink, LakePrefix+config.GetPath(ledger.Sequence), encode); err != nil {
+			return err
 		}
-		sizeBytes, err := WriteBytes(filepath.Join(directory, path), sep54.EncodeBatch(ledger.Sequence, [][]byte{ledger.EncodeMeta()}))
-		if err != nil {
-			return 0, err
-		}
-		totalBytes += sizeBytes
 	}
-	return totalBytes, nil
+	return nil
 }

@@ -3,7 +3,8 @@
 //
 // Generation is a pipeline: a planner decides transactions from a compact model
 // of the accounts, goroutines sign them, the replay engine closes the ledgers in
-// order, and goroutines compress the checkpoints.
+// order, and goroutines compress the checkpoints. For a chain on several machines,
+// those plan, sign and keep the files, and one process closes and compresses.
 package generator
 
 import (
@@ -54,45 +55,60 @@ func Generate(ctx context.Context, parameters scenario.Chain, directory string, 
 	return GenerateShard(ctx, parameters, Shard{}, directory, progress)
 }
 
-// GenerateShard is Generate for one shard of the archive. It executes the whole chain.
+// GenerateShard is Generate for one shard of the archive and the lake. It signs and closes the whole chain; ServeShard does not.
 func GenerateShard(ctx context.Context, parameters scenario.Chain, shard Shard, directory string, progress func(Progress)) (*Manifest, error) {
-	if err := parameters.Validate(); err != nil {
-		return nil, err
-	}
-	manifest := &Manifest{Version: formatVersion, Chain: parameters, Passphrase: GetPassphrase(parameters), Shard: shard}
-	lock, err := claimDirectory(directory, manifest)
+	lock, err := claimDirectory(directory, parameters, shard)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
-	statePath := filepath.Join(directory, "state")
-	defer os.RemoveAll(statePath)
-	buckets, err := bucketlist.OpenDirectory(statePath, bucketlist.DirectoryOptions{MaxUnreferencedBytes: 1, MaxMemoryBucketBytes: maxMemoryBucketBytes})
+	summary, err := closeChain(ctx, StreamOptions{Chain: parameters}, filepath.Join(directory, "state"), newChainSink(directory, shard), progress)
 	if err != nil {
 		return nil, err
 	}
-	var anchors []chain.Anchor
-	totals, err := writeArchive(ctx, StreamOptions{Chain: parameters, Buckets: buckets}, shard, GetArchiveDirectory(directory), GetContractLakeDirectory(directory), progress, func(ledger *ClosedLedger) {
-		manifest.addLedger(ledger)
-		if ledger.Sequence.IsCheckpoint() {
-			anchors = append(anchors, chain.Anchor{Ledger: ledger.Sequence, Hash: ledger.Hash})
-		}
+	summary.Manifest.Shard = shard
+	return summary.Manifest, summary.write(directory)
+}
+
+// chainSummary is what a generated directory holds beside the archive and the lake.
+type chainSummary struct {
+	Manifest *Manifest
+	Anchors  []chain.Anchor
+}
+
+// write completes directory.
+func (s *chainSummary) write(directory string) error {
+	_, err := writeFile(GetTrustedHashesPath(directory), func(file io.Writer) error { return archive.WriteTrustedHashes(file, s.Anchors) })
+	if err != nil {
+		return err
+	}
+	return writeManifest(directory, s.Manifest)
+}
+
+// closeChain closes every ledger of a chain and writes its files. It keeps the large buckets in stateDirectory, which it removes.
+func closeChain(ctx context.Context, options StreamOptions, stateDirectory string, sink fileSink, progress func(Progress)) (*chainSummary, error) {
+	defer os.RemoveAll(stateDirectory)
+	var err error
+	options.Buckets, err = bucketlist.OpenDirectory(stateDirectory, bucketlist.DirectoryOptions{
+		MaxUnreferencedBytes: 1, MaxMemoryBucketBytes: maxMemoryBucketBytes,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if _, err := writeFile(GetTrustedHashesPath(directory), func(file io.Writer) error { return archive.WriteTrustedHashes(file, anchors) }); err != nil {
-		return nil, err
-	}
-	if GetFirstLakeLedger(&parameters) <= parameters.Ledgers {
-		configPath := filepath.Join(GetContractLakeDirectory(directory), sep54.ConfigPath)
-		if _, err := WriteBytes(configPath, GetContractLakeConfig(manifest.Passphrase).Encode()); err != nil {
-			return nil, err
+	manifest, files := newManifest(options.Chain), &meteredSink{fileSink: sink}
+	summary := &chainSummary{Manifest: manifest}
+	manifest.FailedTransactionCount, err = writeChain(ctx, options, files, progress, func(ledger *ClosedLedger) {
+		manifest.addLedger(ledger)
+		if ledger.Sequence.IsCheckpoint() {
+			summary.Anchors = append(summary.Anchors, chain.Anchor{Ledger: ledger.Sequence, Hash: ledger.Hash})
 		}
+	})
+	if err == nil && options.Chain.NeedsMeta() {
+		err = writeContent(files, LakePrefix+sep54.ConfigPath, GetContractLakeConfig(manifest.Passphrase).Encode)
 	}
-	manifest.LakeBytes = totals.lakeBytes.Load()
-	manifest.IsComplete, manifest.ArchiveBytes, manifest.FailedTransactionCount = true, totals.sizeBytes.Load(), totals.failureCount.Load()
-	return manifest, writeManifest(directory, manifest)
+	manifest.IsComplete = true
+	files.copySizes(manifest)
+	return summary, err
 }
 
 // GenerateFork writes a self-consistent chain that differs from the one in
@@ -105,15 +121,20 @@ func GenerateFork(ctx context.Context, directory string, fraction float64, overl
 		return err
 	}
 	forkLedger := min(max(manifest.Chain.GetLedgerAt(fraction), upgradeLedger), manifest.Tip.LastCheckpoint())
-	_, err = writeArchive(ctx, StreamOptions{
+	_, err = writeChain(ctx, StreamOptions{
 		Chain: manifest.Chain, Start: (forkLedger - 1).LastCheckpoint(), ForkLedger: forkLedger,
 		ArchiveDirectories: []string{GetArchiveDirectory(directory)},
-	}, Shard{}, overlayDirectory, "", progress, func(*ClosedLedger) {})
+	}, directorySink{archiveDirectory: overlayDirectory}, progress, func(*ClosedLedger) {})
 	return err
 }
 
 // claimDirectory locks directory, removes the temporary files of a killed run, and marks it with an incomplete manifest.
-func claimDirectory(directory string, manifest *Manifest) (io.Closer, error) {
+func claimDirectory(directory string, parameters scenario.Chain, shard Shard) (io.Closer, error) {
+	if err := parameters.Validate(); err != nil {
+		return nil, err
+	}
+	manifest := newManifest(parameters)
+	manifest.Shard = shard
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return nil, fmt.Errorf("create the output directory: %w", err)
 	}
@@ -140,75 +161,90 @@ func claimDirectory(directory string, manifest *Manifest) (io.Closer, error) {
 	return lock, nil
 }
 
-// archiveTotals describes what writeArchive wrote.
-type archiveTotals struct{ sizeBytes, lakeBytes, failureCount atomic.Int64 }
+// closedCheckpoint is the ledgers of a checkpoint, or the last ledgers of a chain, which have no snapshot.
+type closedCheckpoint struct {
+	chain.Batch
+	plannedFailureCount int
+	lakeLedgers         []ClosedLedger
+}
 
-// writeArchive closes the ledgers after options.Start up to the end of the
-// chain, passes each to observe, and writes the complete checkpoints.
-func writeArchive(ctx context.Context, options StreamOptions, shard Shard, directory, lakeDirectory string, progress func(Progress), observe func(*ClosedLedger)) (*archiveTotals, error) {
+// closeCheckpoint closes the ledgers up to last, and passes each to observe.
+func closeCheckpoint(ctx context.Context, stream *Stream, last chain.Sequence, observe func(*ClosedLedger)) (*closedCheckpoint, error) {
+	checkpoint := &closedCheckpoint{Batch: chain.Batch{Ledgers: make([]chain.Ledger, 0, chain.CheckpointLedgers)}}
+	for {
+		ledger, err := stream.CloseLedger(ctx)
+		if err != nil {
+			return nil, err
+		}
+		observe(&ledger)
+		checkpoint.Ledgers = append(checkpoint.Ledgers, ledger.Ledger)
+		checkpoint.plannedFailureCount += ledger.PlannedFailureCount
+		if ledger.Sequence >= stream.closer.firstLakeLedger {
+			checkpoint.lakeLedgers = append(checkpoint.lakeLedgers, ledger)
+		}
+		if ledger.Sequence == last {
+			checkpoint.Snapshot = ledger.Snapshot
+			return checkpoint, nil
+		}
+	}
+}
+
+// write writes the files of the archive, releases the snapshot, and returns the number of failed transactions.
+func (c *closedCheckpoint) write(sink fileSink, parameters *scenario.Chain) (failureCount int, err error) {
+	defer c.Snapshot.Release()
+	failureCount, err = countFailures(c.Ledgers)
+	if err == nil && parameters.Mix != scenario.MixPublic && failureCount != c.plannedFailureCount {
+		err = fmt.Errorf("failed transactions from ledger %d: planned %d, actual %d", c.Ledgers[0].Sequence, c.plannedFailureCount, failureCount)
+	}
+	if err != nil || c.Snapshot == nil {
+		return failureCount, err
+	}
+	return failureCount, writeCheckpoint(sink, c.Batch)
+}
+
+// writeChain closes the ledgers after options.Start up to the end of the chain, and passes each to observe.
+// It writes the complete checkpoints and the lake, and returns the number of failed transactions.
+func writeChain(ctx context.Context, options StreamOptions, sink fileSink, progress func(Progress), observe func(*ClosedLedger)) (int64, error) {
 	stream, err := OpenStream(ctx, options)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer stream.Close()
 	writers, writerContext := errgroup.WithContext(ctx)
 	writers.SetLimit(4 * runtime.GOMAXPROCS(0))
 	var (
-		totals          archiveTotals
-		rootState       []byte
-		last            = options.Chain.Ledgers
-		totalWork       = sumLoad(options.Chain, options.Start+1, last) + ledgerWork*float64(last-options.Start)
-		finishedWork    float64
-		firstLakeLedger = GetFirstLakeLedger(&options.Chain)
-		lakeConfig      = GetContractLakeConfig(GetPassphrase(options.Chain))
+		failureCount atomic.Int64
+		rootState    []byte
+		last         = options.Chain.Ledgers
+		totalWork    = sumLoad(options.Chain, options.Start+1, last) + ledgerWork*float64(last-options.Start)
+		finishedWork float64
+		lakeConfig   = GetContractLakeConfig(GetPassphrase(options.Chain))
 	)
 	for sequence := options.Start; sequence < last && writerContext.Err() == nil; {
-		checkpoint := chain.Batch{Ledgers: make([]chain.Ledger, 0, chain.CheckpointLedgers)}
-		plannedFailureCount := 0
-		var lakeLedgers []ClosedLedger
-		for checkpoint.Snapshot == nil && sequence < last {
-			ledger, err := stream.CloseLedger(ctx)
-			if err != nil {
-				return nil, errors.Join(err, writers.Wait())
-			}
-			observe(&ledger)
-			sequence, checkpoint.Snapshot = ledger.Sequence, ledger.Snapshot
-			checkpoint.Ledgers = append(checkpoint.Ledgers, ledger.Ledger)
-			if lakeDirectory != "" && sequence >= firstLakeLedger {
-				lakeLedgers = append(lakeLedgers, ledger)
-			}
-			plannedFailureCount += ledger.PlannedFailureCount
-			finishedWork += ledgerWork + options.Chain.GetMeanLoad(sequence)
+		first := sequence + 1
+		sequence = min(first.Checkpoint(), last)
+		checkpoint, err := closeCheckpoint(ctx, stream, sequence, observe)
+		if err != nil {
+			return 0, errors.Join(err, writers.Wait())
 		}
 		if checkpoint.Snapshot != nil {
 			rootState = checkpoint.Snapshot.State
 		}
 		writers.Go(func() error {
-			defer checkpoint.Snapshot.Release()
-			failureCount, err := countFailures(checkpoint.Ledgers)
-			if err == nil && options.Chain.Mix != scenario.MixPublic && failureCount != plannedFailureCount {
-				err = fmt.Errorf("failed transactions from ledger %d: planned %d, actual %d", checkpoint.Ledgers[0].Sequence, plannedFailureCount, failureCount)
-			}
-			if totals.failureCount.Add(int64(failureCount)); err != nil || checkpoint.Snapshot == nil {
-				return err
-			}
-			sizeBytes, err := shard.writeCheckpoint(directory, checkpoint)
-			totals.sizeBytes.Add(sizeBytes)
+			count, err := checkpoint.write(sink, &options.Chain)
+			failureCount.Add(int64(count))
 			return err
 		})
-		writers.Go(func() error {
-			sizeBytes, err := shard.writeLakeObjects(lakeDirectory, lakeConfig, lakeLedgers)
-			totals.lakeBytes.Add(sizeBytes)
-			return err
-		})
+		writers.Go(func() error { return writeLakeObjects(sink, lakeConfig, checkpoint.lakeLedgers) })
+		finishedWork += sumLoad(options.Chain, first, sequence) + ledgerWork*float64(len(checkpoint.Ledgers))
 		if progress != nil {
 			progress(Progress{Ledger: sequence, LedgerCount: last, Fraction: min(1, finishedWork/totalWork)})
 		}
 	}
 	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
-		return nil, err
+		return 0, err
 	}
-	return &totals, WriteRootState(directory, rootState)
+	return failureCount.Load(), writeContent(sink, archive.RootStatePath, func() []byte { return rootState })
 }
 
 // countFailures returns the failed transactions of ledgers. A transaction that consensus would not

@@ -44,6 +44,10 @@ type Manifest struct {
 	Checkpoints []CheckpointCounts `json:"checkpoints"`
 }
 
+func newManifest(parameters scenario.Chain) *Manifest {
+	return &Manifest{Version: formatVersion, Chain: parameters, Passphrase: GetPassphrase(parameters)}
+}
+
 // CheckpointCounts is the work in one checkpoint. Signatures includes the outer
 // signatures of fee bumps, which replay does not verify.
 type CheckpointCounts struct {

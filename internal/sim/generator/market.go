@@ -1,7 +1,9 @@
 package generator
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -93,6 +95,38 @@ type restingOffer struct {
 
 // makerOffers holds the offers of each trader, oldest first.
 type makerOffers [][]restingOffer
+
+// encode returns, for each trader, the number of its offers and then the step in ID and the book of each, as varints.
+func (m makerOffers) encode() (encoded []byte) {
+	for _, owned := range m {
+		encoded = binary.AppendUvarint(encoded, uint64(len(owned)))
+		var previousID int64
+		for _, offer := range owned {
+			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(offer.id-previousID)), uint64(offer.book))
+			previousID = offer.id
+		}
+	}
+	return encoded
+}
+
+// decodeOffers reverses makerOffers.encode.
+func decodeOffers(encoded []byte) (offers makerOffers, err error) {
+	reader := bytes.NewReader(encoded)
+	readNumber := func() uint64 {
+		number, readErr := binary.ReadUvarint(reader)
+		err = cmp.Or(err, readErr)
+		return number
+	}
+	offers = make(makerOffers, maxTraderCount)
+	for trader := range offers {
+		var id int64
+		for count := readNumber(); count > 0 && err == nil; count-- {
+			id += int64(readNumber())
+			offers[trader] = append(offers[trader], restingOffer{id, int(readNumber() % uint64(bookCount))})
+		}
+	}
+	return offers, err
+}
 
 // offerSource is implemented by both closers.
 type offerSource interface {

@@ -86,12 +86,14 @@ func (p *planner) planLedger() ledgerPlan {
 	return plan
 }
 
-// skipLedger has the effect of planLedger on p without building the plan.
-func (p *planner) skipLedger() {
+// skipLedger has the effect of planLedger on p without building the plan, and returns the number of transactions.
+func (p *planner) skipLedger() int {
 	p.startLedger()
-	for range p.drawTransactionCount() {
+	count := p.drawTransactionCount()
+	for range count {
 		p.planTransaction()
 	}
+	return count
 }
 
 func (p *planner) startLedger() ledgerPlan {

@@ -12,8 +12,6 @@ import (
 	"regexp"
 	"sync"
 
-	"ledgersync/internal/stellar/archive"
-	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 )
 
@@ -83,41 +81,4 @@ func WriteBytes(path string, data []byte) (int64, error) {
 		_, err := file.Write(data)
 		return err
 	})
-}
-
-// WriteCheckpoint writes the files of a complete checkpoint into an archive
-// directory and returns their size. Each file appears atomically, and the state
-// file last. It does not release the snapshot, and is safe for concurrent use.
-func WriteCheckpoint(directory string, checkpoint chain.Batch) (totalBytes int64, err error) {
-	return Shard{}.writeCheckpoint(directory, checkpoint)
-}
-
-func (s Shard) writeCheckpoint(directory string, checkpoint chain.Batch) (totalBytes int64, err error) {
-	write := func(path string, content func(io.Writer) error) {
-		if err == nil && s.FindOwner(path) == s.Index {
-			var sizeBytes int64
-			sizeBytes, err = writeFile(filepath.Join(directory, path), content)
-			totalBytes += sizeBytes
-		}
-	}
-	for _, bucket := range checkpoint.Snapshot.NewBuckets {
-		write(archive.GetBucketPath(bucket.Hash()), func(file io.Writer) error { return archive.WriteBucketFile(file, bucket) })
-	}
-	sequence := checkpoint.Ledgers[0].Sequence
-	for _, category := range []archive.Category{archive.CategoryTransactions, archive.CategoryResults, archive.CategoryLedger} {
-		write(archive.GetCheckpointPath(category, sequence), func(file io.Writer) error {
-			return archive.WriteCheckpointFile(file, category, checkpoint.Ledgers)
-		})
-	}
-	if err != nil {
-		return 0, err
-	}
-	stateBytes, err := WriteBytes(filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryHistory, sequence)), checkpoint.Snapshot.State)
-	return totalBytes + stateBytes, err
-}
-
-// WriteRootState announces a checkpoint whose files are written.
-func WriteRootState(directory string, state []byte) error {
-	_, err := WriteBytes(filepath.Join(directory, archive.RootStatePath), state)
-	return err
 }

@@ -16,9 +16,12 @@ type Shard struct {
 	Count int `json:"count"`
 }
 
-// FindOwner returns the index of a shard that holds the file at path. State files are small, so each shard holds them all.
+// isHeldByEveryShard reports whether path names a state file or the manifest of the lake, which are small.
+func isHeldByEveryShard(path string) bool { return strings.HasSuffix(path, ".json") }
+
+// FindOwner returns the index of a shard that holds the file that a mirror serves at path.
 func (s Shard) FindOwner(path string) int {
-	if s.Count == 0 || strings.HasSuffix(path, ".json") {
+	if s.Count == 0 || isHeldByEveryShard(path) {
 		return s.Index
 	}
 	// The upper bits are independent of the files that a mirror's missing_shard selects.

@@ -3,16 +3,31 @@ package generator
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"sync"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine/contractsim"
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
 )
 
-// batchTransactionCount ends a signing batch, as does the end of a checkpoint.
-const batchTransactionCount = 96
+const (
+	// batchTransactionCount ends a signing batch, as does the end of a checkpoint.
+	batchTransactionCount = 96
+	// minQueuedBatches keeps signing ahead while compression takes the cores.
+	minQueuedBatches = 64
+)
+
+// batchSource supplies the signed ledgers of a chain in order, a few at a time.
+type batchSource interface {
+	// supplyOffers must precede the first batch of each checkpoint of the public mix, and the first batch of the source.
+	supplyOffers(ctx context.Context, offers makerOffers) error
+	receiveBatch(ctx context.Context) ([]signedLedger, error)
+	close()
+}
 
 // signedLedger is a ledger that is ready to close.
 type signedLedger struct {
@@ -25,11 +40,10 @@ type signedLedger struct {
 
 // signedBatch is consecutive ledgers of one checkpoint. ledgers and err are valid once done is closed.
 type signedBatch struct {
-	startsCheckpoint bool
-	offers           *futureOffers
-	done             chan struct{}
-	ledgers          []signedLedger
-	err              error
+	offers  *futureOffers
+	done    chan struct{}
+	ledgers []signedLedger
+	err     error
 }
 
 // futureOffers is the makers' offers at the start of a checkpoint. Offer IDs depend on the apply order, so
@@ -39,34 +53,111 @@ type futureOffers struct {
 	value makerOffers
 }
 
-// planBatches sends batches to s.batches in order, and signs each on its own goroutine.
-func (s *Stream) planBatches(ctx context.Context, options StreamOptions) {
+// signer is the batchSource of this process. One goroutine plans ahead and others sign.
+type signer struct {
+	keys      *keyring
+	catalog   *marketCatalog   // nil for scenario.MixPayments
+	contracts *contractCatalog // nil without contract calls
+	batches   chan *signedBatch
+	// awaitedOffers has an element for each planned checkpoint that supplyOffers has not reached.
+	awaitedOffers chan *futureOffers
+	cancel        context.CancelFunc
+	group         sync.WaitGroup
+}
+
+// startSigner returns a signer of the batches whose index is shard.Index modulo shard.Count. The caller closes it.
+func startSigner(options StreamOptions, shard Shard) *signer {
+	queueLength := max(2*runtime.GOMAXPROCS(0), minQueuedBatches)
+	s := &signer{
+		batches: make(chan *signedBatch, queueLength), awaitedOffers: make(chan *futureOffers, queueLength),
+		keys: newKeyring(archive.ComputeNetworkID(GetPassphrase(options.Chain)), options.Chain.Accounts),
+	}
+	if options.Chain.Mix == scenario.MixPublic {
+		s.catalog = newMarketCatalog(s.keys)
+	}
+	if options.Chain.ContractFraction > 0 {
+		s.contracts = newContractCatalog(s.keys, &options.Chain)
+	}
+	var lifetime context.Context
+	lifetime, s.cancel = context.WithCancel(context.Background())
+	s.group.Go(func() { s.planBatches(lifetime, options, shard) })
+	return s
+}
+
+// planBatches sends the batches of shard to s.batches in order, and signs each on its own goroutine.
+func (s *signer) planBatches(ctx context.Context, options StreamOptions, shard Shard) {
 	planner := newPlanner(options.Chain, options.ForkLedger)
 	for planner.ledger < options.Start && ctx.Err() == nil {
 		planner.skipLedger()
 	}
 	var offers *futureOffers
-	for {
-		batch := &signedBatch{startsCheckpoint: offers == nil || planner.ledger.IsCheckpoint(), done: make(chan struct{})}
-		if batch.startsCheckpoint {
+	for index := 0; ctx.Err() == nil; index++ {
+		if s.catalog != nil && (index == 0 || planner.ledger.IsCheckpoint()) {
 			offers = &futureOffers{ready: make(chan struct{})}
+			sendUntilDone(ctx, s.awaitedOffers, offers)
 		}
-		batch.offers = offers
-		var plans []ledgerPlan
-		for count := 0; count < batchTransactionCount && (len(plans) == 0 || !planner.ledger.IsCheckpoint()); {
-			plan := planner.planLedger()
-			plans, count = append(plans, plan), count+len(plan.transactions)
+		plans := planner.planBatch(index%max(shard.Count, 1) == shard.Index)
+		if plans == nil {
+			continue
 		}
-		select {
-		case s.batches <- batch:
-		case <-ctx.Done():
-			return
-		}
+		batch := &signedBatch{offers: offers, done: make(chan struct{})}
+		sendUntilDone(ctx, s.batches, batch)
 		s.group.Go(func() {
 			defer close(batch.done)
 			batch.err = batch.signLedgers(ctx, &options.Chain, newEnvelopeBuilder(s.keys, s.catalog, s.contracts), plans)
 		})
 	}
+}
+
+func sendUntilDone[Element any](ctx context.Context, channel chan<- Element, element Element) {
+	select {
+	case channel <- element:
+	case <-ctx.Done():
+	}
+}
+
+// planBatch plans the ledgers of the next batch. It returns nil unless needsPlans is set.
+func (p *planner) planBatch(needsPlans bool) (plans []ledgerPlan) {
+	for count, previous := 0, p.ledger; count < batchTransactionCount && (p.ledger == previous || !p.ledger.IsCheckpoint()); {
+		if needsPlans {
+			plans = append(plans, p.planLedger())
+			count += len(plans[len(plans)-1].transactions)
+		} else {
+			count += p.skipLedger()
+		}
+	}
+	return plans
+}
+
+func (s *signer) supplyOffers(ctx context.Context, offers makerOffers) error {
+	select {
+	case awaited := <-s.awaitedOffers:
+		awaited.value = offers
+		close(awaited.ready)
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *signer) receiveBatch(ctx context.Context) ([]signedLedger, error) {
+	var batch *signedBatch
+	select {
+	case batch = <-s.batches:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case <-batch.done:
+		return batch.ledgers, batch.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *signer) close() {
+	s.cancel()
+	s.group.Wait()
 }
 
 // signLedgers sets b.ledgers. It signs the transactions that name offers last.

@@ -2,8 +2,6 @@ package generator
 
 import (
 	"context"
-	"runtime"
-	"sync"
 
 	"ledgersync/internal/engine/contractsim"
 	"ledgersync/internal/sim/scenario"
@@ -11,9 +9,6 @@ import (
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
-
-// minQueuedBatches keeps signing ahead while compression takes the cores.
-const minQueuedBatches = 64
 
 // StreamOptions selects a chain and a position in it.
 type StreamOptions struct {
@@ -28,6 +23,9 @@ type StreamOptions struct {
 	HasMeta bool
 	// Buckets, if set, holds the large buckets, so that the state need not fit in memory.
 	Buckets *bucketlist.Directory
+
+	// batches, if set, replaces the signing in this process. The stream closes it.
+	batches batchSource
 }
 
 // ClosedLedger is one ledger of a Stream.
@@ -53,41 +51,28 @@ func (l *ClosedLedger) EncodeMeta() []byte {
 	return l.contractMeta.Encode()
 }
 
-// Stream closes the ledgers of a chain in order and without end. One goroutine
-// plans ahead and others sign. It is not safe for concurrent use.
+// Stream closes the ledgers of a chain in order and without end. It is not safe for concurrent use.
 type Stream struct {
-	closer    ledgerCloser
-	hasMeta   bool
-	keys      *keyring
-	catalog   *marketCatalog   // nil for scenario.MixPayments
-	contracts *contractCatalog // nil without contract calls
-	genesis   *chain.Ledger    // until it is returned
-	batches   chan *signedBatch
-	pending   []signedLedger
-	cancel    context.CancelFunc
-	group     sync.WaitGroup
+	closer  ledgerCloser
+	batches batchSource
+	hasMeta bool
+	catalog *marketCatalog // nil for scenario.MixPayments
+	genesis *chain.Ledger  // until it is returned
+	pending []signedLedger
 }
 
 // OpenStream starts a stream. ctx bounds only the call. The caller closes the stream.
-func OpenStream(ctx context.Context, options StreamOptions) (*Stream, error) {
+func OpenStream(ctx context.Context, options StreamOptions) (_ *Stream, err error) {
 	if err := options.Chain.Validate(); err != nil {
 		return nil, err
 	}
-	stream := &Stream{
-		hasMeta: options.HasMeta,
-		batches: make(chan *signedBatch, max(2*runtime.GOMAXPROCS(0), minQueuedBatches)),
-		keys:    newKeyring(archive.ComputeNetworkID(GetPassphrase(options.Chain)), options.Chain.Accounts),
+	stream := &Stream{hasMeta: options.HasMeta, batches: options.batches}
+	if stream.batches == nil {
+		local := startSigner(options, Shard{})
+		stream.batches, stream.catalog = local, local.catalog
+	} else if options.Chain.Mix == scenario.MixPublic {
+		stream.catalog = newMarketCatalog(newKeyring(archive.ComputeNetworkID(GetPassphrase(options.Chain)), maxTraderCount))
 	}
-	if options.Chain.Mix == scenario.MixPublic {
-		stream.catalog = newMarketCatalog(stream.keys)
-	}
-	if options.Chain.ContractFraction > 0 {
-		stream.contracts = newContractCatalog(stream.keys, &options.Chain)
-	}
-	var lifetime context.Context
-	lifetime, stream.cancel = context.WithCancel(context.Background())
-	stream.group.Go(func() { stream.planBatches(lifetime, options) })
-	var err error
 	if stream.genesis, err = stream.closer.open(ctx, options); err != nil {
 		stream.Close()
 		return nil, err
@@ -117,25 +102,21 @@ func (s *Stream) CloseLedger(ctx context.Context) (ClosedLedger, error) {
 
 // receiveBatch sets s.pending to the ledgers of the next batch.
 func (s *Stream) receiveBatch(ctx context.Context) (err error) {
-	select {
-	case batch := <-s.batches:
-		if batch.startsCheckpoint && s.catalog != nil {
-			if batch.offers.value, err = s.catalog.listOffers(s.closer.getOfferSource()); err != nil {
-				return err
-			}
-			close(batch.offers.ready)
+	if last := s.closer.last.Sequence; s.catalog != nil && (last == 1 || last.IsCheckpoint()) {
+		offers, err := s.catalog.listOffers(s.closer.getOfferSource())
+		if err == nil {
+			err = s.batches.supplyOffers(ctx, offers)
 		}
-		<-batch.done
-		s.pending = batch.ledgers
-		return batch.err
-	case <-ctx.Done():
-		return ctx.Err()
+		if err != nil {
+			return err
+		}
 	}
+	s.pending, err = s.batches.receiveBatch(ctx)
+	return err
 }
 
 // Close stops the stream's goroutines and releases its state.
 func (s *Stream) Close() {
-	s.cancel()
-	s.group.Wait()
+	s.batches.close()
 	s.closer.close()
 }
