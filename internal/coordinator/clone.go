@@ -8,7 +8,6 @@ import (
 
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/inventory"
-	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/trust"
@@ -61,12 +60,24 @@ func (l *leader) awaitsCloneSources(now time.Time) bool {
 	return l.mayNeedCloneInput()
 }
 
-// getCloneInput summarizes what addCloneFields adds to a lease.
-func (s *workerSet) getCloneInput() scheduler.CloneInput {
+// cloneInput summarizes what addCloneFields adds to a lease.
+type cloneInput struct {
+	end        chain.Sequence // the last ledger that a source is known to have, or 0
+	hasDigests bool
+}
+
+func (s *workerSet) getCloneInput() cloneInput {
 	if !hasMeta(s.identity) {
-		return scheduler.CloneInput{}
+		return cloneInput{}
 	}
-	return scheduler.CloneInput{End: s.prefix.clones.GetInputEnd(), HasDigests: !s.prefix.clones.NeedsDigests()}
+	return cloneInput{end: s.prefix.clones.GetInputEnd(), hasDigests: !s.prefix.clones.NeedsDigests()}
+}
+
+// extends reports whether a lease with c may pass the ledger next where one with previous could not. A lease may need the aligned
+// range from first, and the whole checkpoint of next. Other growth is ignored, so that a halt beside a following source settles.
+func (c cloneInput) extends(previous cloneInput, first, next chain.Sequence) bool {
+	isNew := func(ledger chain.Sequence) bool { return previous.end < ledger && ledger <= c.end }
+	return isNew(first) || isNew(next) || isNew(next.Checkpoint()) || c.end >= first && c.hasDigests && !previous.hasDigests
 }
 
 // updateClone applies the workers' results and sends the next requests. It leases no ledger up to heldThrough.
@@ -87,6 +98,7 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 		if c.monitor != nil {
 			c.monitor.Stop()
 			c.monitor = nil
+			l.workers.awaitsDigests = false
 		}
 		planner.ReleaseSources(l.prefix.getStitchedLedger(), l.hasOtherMirror())
 		return nil
@@ -167,6 +179,7 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 			return false, err
 		}
 	}
+	l.workers.awaitsDigests = view.IsUndecided && l.prefix.clones.NeedsDigests()
 	isUsable := len(view.Sources) > 0 && !l.prefix.clones.NeedsDigests()
 	return !isUsable && view.IsUndecided && now.Sub(view.StartTime) < l.getSourceTimeout(), nil
 }
@@ -271,6 +284,7 @@ func (s *workerSet) addCloneFields(lease *protocol.Lease) {
 	}
 	if lease.UnprovenStates = s.prefix.listUnprovenStates(lease.Range); len(lease.CloneSources) > 0 {
 		lease.CloneDigests = s.prefix.clones.SelectInputDigests(lease.Range)
+		lease.CloneDigests.IsPending = s.awaitsDigests
 	}
 }
 

@@ -186,3 +186,24 @@ func TestCloneSourceRemainsAMirrorUntilThePlannerReleasesIt(t *testing.T) {
 		t.Errorf("after the release: expected %+v, actual %+v", mirrors[:1], actual)
 	}
 }
+
+func TestOnlyInputThatCanPassTheNextLedgerCountsAsAChangeOfSources(t *testing.T) {
+	complete := cloneInput{end: 900, hasDigests: true}
+	for name, test := range map[string]struct {
+		previous, current cloneInput
+		expected          bool
+	}{
+		"no source":              {cloneInput{}, complete, true},
+		"no digests":             {cloneInput{end: 900}, complete, true},
+		"next ledger":            {cloneInput{end: 705}, cloneInput{end: 706}, true},
+		"whole checkpoint":       {cloneInput{end: 720}, cloneInput{end: 767}, true},
+		"only committed ledgers": {cloneInput{end: 511}, cloneInput{end: 575}, true},
+		"still too short":        {cloneInput{}, cloneInput{end: 511, hasDigests: true}, false},
+		"source has grown":       {cloneInput{end: 767, hasDigests: true}, complete, false},
+		"within the committed":   {cloneInput{end: 575}, cloneInput{end: 705}, false},
+	} {
+		if actual := test.current.extends(test.previous, 512, 706); actual != test.expected {
+			t.Errorf("%s: expected %t, actual %t", name, test.expected, actual)
+		}
+	}
+}

@@ -38,6 +38,8 @@ type conditionInput struct {
 	// hasOnlyBackups is true if no mirror will ever publish a missing file.
 	hasOnlyBackups bool
 	hasNetwork     bool
+	// awaitsSource is true while a source that no lease has asked may end the scheduler's blocks. hasBlocks includes unconfirmed ones.
+	awaitsSource, hasBlocks bool
 }
 
 // condition is the state of the node, as derived at the last step.
@@ -46,7 +48,7 @@ type condition struct {
 	// dueBlocks holds the blocked points that halt the sync. listedBlocks adds
 	// the unconfirmed ones above them, and those that are not due although a mirror serves wrong content for them.
 	dueBlocks, listedBlocks []scheduler.Block
-	// isBlocked is true if a block is due, even a provisional one, which dueBlocks omits. With hasOnlyBackups, every block counts.
+	// isBlocked is true from when a block is due, even while a source is awaited, until none is left. With hasOnlyBackups, every block counts.
 	isBlocked bool
 	// caughtUpLedger is the last watermark that was at the tip, since caughtUpTime.
 	caughtUpLedger chain.Sequence
@@ -79,16 +81,13 @@ func (l *leader) updateCondition(now time.Time) {
 			input.target = max(input.reported, c.checkpoints.getDueTarget(now, input.target))
 		}
 	}
-	if l.awaitsCloneSources(now) {
-		for index := range input.blocks {
-			input.blocks[index].IsProvisional = true
-		}
-	}
+	input.awaitsSource, input.hasBlocks = l.awaitsCloneSources(now), workers.scheduler.HasBlocks()
 	input.blocks = append(l.prefix.digestCheck.listBlocks(l.prefix.floor.Ledger), input.blocks...)
 	input.isUnproven = l.prefix.digestCheck.holdsBack(l.reported.Ledger)
 	search := l.identityFailure
 	if search.Block != nil {
 		input.blocks, input.verifiedCheckpoint = []scheduler.Block{*search.Block}, search.Block.File.VerifiedCheckpoint
+		input.awaitsSource = false
 	}
 	previous := c.state
 	if c.update(now, &input); c.state != previous || l.progress.isDue(now) {
@@ -109,8 +108,11 @@ func (c *condition) update(now time.Time, input *conditionInput) {
 	if isAtTarget && input.reported > c.caughtUpLedger {
 		c.caughtUpLedger, c.caughtUpTime = input.reported, now
 	}
-	c.isBlocked = slices.ContainsFunc(input.blocks, func(block scheduler.Block) bool { return input.hasOnlyBackups || input.isDue(now, &block) })
-	isDeferred := func(block scheduler.Block) bool { return block.IsProvisional || !input.isDue(now, &block) }
+	c.isBlocked = c.isBlocked && input.hasBlocks ||
+		slices.ContainsFunc(input.blocks, func(block scheduler.Block) bool { return input.hasOnlyBackups || input.isDue(now, &block) })
+	isDeferred := func(block scheduler.Block) bool {
+		return input.awaitsSource && block.Cause != protocol.OutcomeOtherDigest || !input.isDue(now, &block)
+	}
 	c.listedBlocks = slices.DeleteFunc(input.blocks, func(block scheduler.Block) bool {
 		return isDeferred(block) && (block.File == nil || !block.File.HasAnswer(protocol.AnswerInvalid))
 	})

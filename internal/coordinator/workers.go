@@ -37,8 +37,9 @@ type workerSet struct {
 	// anchorConflict is a contradiction among the anchors. No lease starts after it.
 	anchorConflict error
 
-	// scheduledSettings is hub.settings at the last call of schedule.
+	// scheduledSettings and scheduledInput are the sources at the last call of schedule.
 	scheduledSettings *protocol.Settings
+	scheduledInput    cloneInput
 
 	isScheduling bool
 	estimate     scheduler.Estimate
@@ -46,6 +47,8 @@ type workerSet struct {
 	refutedSampleCount int
 	// verifiedCheckpoint is the highest checkpoint that a mirror has published.
 	verifiedCheckpoint chain.Sequence
+	// awaitsDigests is protocol.CloneDigests.IsPending.
+	awaitsDigests bool
 	// cloneResults waits for the next step. clonedBytes is what the workers have fetched from clone sources.
 	cloneResults []protocol.CloneResult
 	clonedBytes  uint64
@@ -202,13 +205,15 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 	if !slices.ContainsFunc(s.storeList, func(store protocol.StoreInfo) bool { return store.Connected }) {
 		return // uploads would only queue
 	}
-	if previous := s.scheduledSettings; previous != nil && previous != s.settings && !haveSameSources(previous, s.settings) {
+	previous, input := s.scheduledSettings, s.getCloneInput()
+	hasOtherSources := previous != nil && previous != s.settings && !haveSameSources(previous, s.settings)
+	size, next := s.prefix.size, stitched.GetWatermark().Ledger+1
+	if hasOtherSources || input.extends(s.scheduledInput, size.Range(size.Index(next)).First, next) {
 		s.scheduler.RetryBlocks(now)
 	}
-	s.scheduledSettings = s.settings
+	s.scheduledSettings, s.scheduledInput = s.settings, input
 	s.scheduler.SetSuspended(s.anchorConflict != nil)
 	s.scheduler.HoldThrough(heldThrough)
-	s.scheduler.SetCloneInput(s.getCloneInput())
 	s.scheduler.SetVerifiedCheckpoint(s.verifiedCheckpoint)
 	s.scheduler.SetTransientTimeout(s.settings.TransientTimeout)
 	actions := s.scheduler.Schedule(now)

@@ -32,6 +32,7 @@ type inputSource struct {
 
 // listPartSources returns the mirrors, which readMirrors asks, and the clone sources of l, for a part of ledgers.
 // With prefersClones, those that are known to have the ledgers and have not failed precede the mirrors.
+// So do those that have only been absent, in a retry below the content digest, since the other meta may have caused it.
 func listPartSources[T any](
 	l *lease, ledgers chain.Range, prefersClones bool, read cloneRead[T], readMirrors func(context.Context) (T, error),
 ) []partSource[T] {
@@ -43,7 +44,9 @@ func listPartSources[T any](
 		if source.End > 0 && source.End < ledgers.Last {
 			added.role = roleOptional
 		}
-		if prefersClones && ledgers.Last <= source.End && source.state.inputFailureTime.Load() == 0 {
+		isRetry := l.RetryCheckpoint == ledgers.Last.Checkpoint() && ledgers.First <= l.CloneDigests.Last
+		hasFailed := source.state.inputFailureTime.Load() != 0 && (!isRetry || source.state.rejectionTime.Load() != 0)
+		if prefersClones && ledgers.Last <= source.End && !hasFailed {
 			preferred = append(preferred, added)
 		} else {
 			others = append(others, added)
@@ -222,7 +225,7 @@ func (l *lease) fetchLedgerContent(
 			withoutMeta, unsupportedError = content, err
 			return content, newClonedMetaError(needed.First)
 		}
-		if err == nil && l.contradictsDigests(content.ledgers) { // The node would halt as protocol.OutcomeOtherDigest, for good.
+		if err == nil && (l.contradictsDigests(content.ledgers) || l.awaitsDigests(last)) {
 			return content, newClonedMetaError(needed.First)
 		}
 		return content, err
@@ -258,43 +261,6 @@ func (l *lease) needsClonedMeta(ledger *chain.Ledger) bool {
 func (l *lease) mayUseMeta(ledger *chain.Ledger) bool {
 	prover, isProver := l.node.engine.(*meta.Engine)
 	return isProver && prover.MayUseMeta(ledger)
-}
-
-// matchesDigests reports whether digests proves the meta of ledgers up to digests.Last. A ledger
-// without the start of its checkpoint is that of a snapshot, whose meta the engine does not read.
-func matchesDigests(ledgers []chain.Ledger, digests *protocol.CloneDigests) bool {
-	first, last := ledgers[0].Sequence, min(ledgers[len(ledgers)-1].Sequence, digests.Last)
-	if last < first || first != first.CheckpointRange().First {
-		return true
-	}
-	var running chain.Hash
-	for index := range ledgers[:last-first+1] {
-		running = chain.ComputeRunningDigest(running, &ledgers[index])
-		expected, isKnown := digests.ByLedger[ledgers[index].Sequence]
-		if (isKnown || ledgers[index].Sequence == last) && expected != chain.ComputeContentDigest(digests.ByLedger[first-1], running) {
-			return false
-		}
-	}
-	return true
-}
-
-// contradictsDigests reports whether ledgers, which are not stitched, have meta that differs from the known l.CloneDigests.
-func (l *lease) contradictsDigests(ledgers []chain.Ledger) bool {
-	first, last := ledgers[0].Sequence, min(ledgers[len(ledgers)-1].Sequence, l.CloneDigests.Last)
-	if _, isKnown := l.CloneDigests.ByLedger[last]; !isKnown || last < first || ledgers[0].Meta == nil {
-		return false
-	}
-	if l.countStitchedLedgers(first) > 0 || first <= l.node.getStitchedLedger() {
-		return false // confirmStitchedMeta selects their meta.
-	}
-	canonical := slices.Clone(ledgers[:last-first+1])
-	for index := range canonical {
-		var err error
-		if canonical[index], err = ledgermeta.Canonicalize(slices.Clone(canonical[index].Meta)); err != nil {
-			return false // The engine rejects it, and names its source.
-		}
-	}
-	return !matchesDigests(canonical, &l.CloneDigests)
 }
 
 // addClonedMeta returns start, which may be nil, with its meta if the engine needs that to load a snapshot.

@@ -1,14 +1,20 @@
 package worker
 
 import (
+	"bytes"
+	"context"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -70,4 +76,75 @@ func TestChunkFromGenesisReadsLedgersFromTheNetwork(t *testing.T) {
 	f.refuseLedgerFiles(http.StatusNotFound)
 	f.startWorker()
 	f.waitForResult(f.assignReplay(1, 127), protocol.OutcomeDone)
+}
+
+func TestNetworkMetaIsNotUsedBelowTheContentDigestUntilACloneSourceHasAnswered(t *testing.T) {
+	f := newFixture(t, 300)
+	f.settings.Identity.Engine, f.settings.TransientTimeout = engine.NameMeta, time.Millisecond
+	f.startNetwork(300)
+	f.startWorker()
+	source := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusBadGateway)
+	}))
+	t.Cleanup(source.Close)
+	assign := func(kind protocol.LeaseKind, ledgers chain.Range, digestLedger chain.Sequence) protocol.LeaseID {
+		return f.assignLease(protocol.Lease{
+			Kind: kind, Range: ledgers, CloneSources: []protocol.CloneSource{{URL: source.URL, Name: "source"}},
+			CloneDigests: protocol.CloneDigests{Last: digestLedger, IsPending: true},
+		})
+	}
+	for kind, last := range map[protocol.LeaseKind]chain.Sequence{protocol.LeaseReplay: 255, protocol.LeaseFollow: 0} {
+		result := f.waitForResult(assign(kind, chain.Range{First: 128, Last: last}, 200), protocol.OutcomeNoGoodCopy)
+		requireEqual(t, "segment count", 0, len(f.stores[0].listRanges()))
+		requireEqual(t, "source of the answer", "source", result.File.Answers[0].URL)
+	}
+	f.waitForResult(assign(protocol.LeaseReplay, chain.Range{First: 128, Last: 255}, 100), protocol.OutcomeDone)
+}
+
+const unexecutableLedger = 150
+
+// unexecutableEngine gives unexecutableLedger a wrong transaction set.
+type unexecutableEngine struct{ engine.Engine }
+
+type unexecutableSession struct{ engine.Session }
+
+func (e unexecutableEngine) Open(ctx context.Context, start *chain.Ledger) (engine.Session, error) {
+	session, err := e.Engine.Open(ctx, start)
+	return unexecutableSession{session}, err
+}
+
+func (s unexecutableSession) Advance(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (chain.Batch, error) {
+	input = slices.Clone(input)
+	for index, ledger := range input {
+		if ledger.Sequence == unexecutableLedger {
+			input[index].Transactions, _ = archive.EncodeLegacyRecord(ledger.Sequence, ledger.PreviousHash, [][]byte{make([]byte, 4)})
+		}
+	}
+	return s.Session.Advance(ctx, input, horizon)
+}
+
+// Execution fails within a checkpoint, so the engine takes meta from its source after the input was checked.
+func TestMetaThatTheEngineFetchesMustMatchTheDigestsOfACloneSource(t *testing.T) {
+	f, ledgers := newFixture(t, 300), chain.Range{First: 128, Last: 255}
+	f.startNetwork(300)
+	f.settings.MetaSources = []protocol.MirrorConfig{{URL: f.settings.NetworkURLs[0]}}
+	f.options.WrapEngine = func(inner engine.Engine, _ func()) engine.Engine { return unexecutableEngine{inner} }
+	f.startWorker()
+	f.waitForResult(f.assignReplay(ledgers.First, ledgers.Last), protocol.OutcomeDone)
+	running := f.stores[0].receipts[ledgers].CheckpointDigests
+	expected := f.stores[0].takeSegments()
+	source := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(source.Close)
+	assign := func(running chain.Hash) protocol.LeaseID {
+		return f.assignLease(protocol.Lease{
+			Kind: protocol.LeaseReplay, Range: ledgers, CloneSources: []protocol.CloneSource{{URL: source.URL, Name: "source", End: 300}},
+			CloneDigests: protocol.CloneDigests{Last: 191, ByLedger: map[chain.Sequence]chain.Hash{
+				127: {1}, 191: chain.ComputeContentDigest(chain.Hash{1}, running),
+			}},
+		})
+	}
+	requireEqual(t, "uploaded", true, f.waitForResult(assign(chain.Hash{2}), protocol.OutcomeNoGoodCopy).Uploaded < unexecutableLedger)
+	f.stores[0].takeSegments()
+	f.waitForResult(assign(running[0]), protocol.OutcomeDone)
+	requireEqual(t, "the segments are equal", true, maps.EqualFunc(expected, f.stores[0].takeSegments(), bytes.Equal))
 }

@@ -102,13 +102,13 @@ func (f *follower) closePage(ledgers []chain.Ledger) (err error) {
 // The content digest is that of the source's meta, which may differ in values that no hash covers. ledger is the last of a page.
 func (f *follower) findClonedEnd(ledger *chain.Ledger) chain.Sequence {
 	last := f.CloneDigests.Last
-	if last <= max(f.node.getStitchedLedger(), chain.Sequence(f.replayed.Load())) || last > f.poller.getLatest() {
+	if last <= max(f.node.getStitchedLedger(), chain.Sequence(f.replayed.Load())) {
 		return 0
 	}
-	if !f.mayUseMeta(ledger) || !f.isStored(chain.Anchor{Ledger: last}) {
-		return 0
+	if f.mayUseMeta(ledger) && f.isStored(chain.Anchor{Ledger: last}) || f.CloneDigests.IsPending && f.needsClonedMeta(ledger) {
+		return last
 	}
-	return last
+	return 0
 }
 
 func (f *follower) start(r *replayer, err error) error {

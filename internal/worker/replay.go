@@ -29,6 +29,7 @@ type replayer struct {
 	isAboveWatermark bool
 	// unconfirmed holds the closed ledgers of the present checkpoint while they end before its stitched digest.
 	unconfirmed []chain.Ledger
+	outputCheck outputCheck
 }
 
 // noteActivity counts progress for the present lease. The session keeps it for its background merges.
@@ -125,7 +126,11 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 			continue
 		}
 		last, closedCount := batch.Ledgers[len(batch.Ledgers)-1], len(batch.Ledgers)
+		isUnchecked := hasEngineMeta(batch.Ledgers, inputs[index])
 		batchErr := r.confirmStitchedMeta(&batch, inputs[index])
+		if batchErr == nil {
+			batchErr = r.confirmEngineMeta(&batch, isUnchecked)
+		}
 		if batchErr == nil {
 			batchErr = l.addOmittedBuckets(batch)
 		}

@@ -30,9 +30,7 @@ type Block struct {
 	Message  string
 	File     *protocol.FileFailure
 	Since    time.Time
-	// IsProvisional is true while the clone sources may have input that the failed lease lacked, so that the block is no halt yet.
-	IsProvisional bool
-	// IsUnconfirmed is true if only the failure of a lease shows the block, so that it is no halt.
+	// IsUnconfirmed is true if only the failure of a lease shows the block, or the sources have changed since, so that it is no halt.
 	IsUnconfirmed bool
 
 	// part is what a round probes. It is nil if only a replay repeats the failure. failedWorkers then names those that have tried.
@@ -50,9 +48,9 @@ type Block struct {
 	// walk is set for a block of the header walk, and index for that of an aligned range.
 	walk  *trust.FailedWalk
 	index int
-	// cloneInput is that of the failed lease or round.
-	cloneInput CloneInput
-	retryTime  time.Time
+	// attemptTime is the start of the lease or round that has last failed at it.
+	attemptTime time.Time
+	retryTime   time.Time
 	// highestAnchor is the highest anchored ledger at Since.
 	highestAnchor chain.Sequence
 	// checkpoint has the input that failed. It is below Boundary if that input is committed, but must be replayed again to get past Boundary.
@@ -61,14 +59,6 @@ type Block struct {
 	isPassed bool
 	// followerNext is the first ledger that the failed lease did not upload if that was a follower, and otherwise 0.
 	followerNext chain.Sequence
-}
-
-// CloneInput is what a lease is told about the clone sources.
-type CloneInput struct {
-	// End is the last ledger that a source is known to have, or 0.
-	End chain.Sequence
-	// HasDigests is true if the digests that prove their meta are known.
-	HasDigests bool
 }
 
 // failure is the result of a lease that has failed.
@@ -106,7 +96,7 @@ func (s *Scheduler) addBlock(now time.Time, failed *failure) {
 func newBlock(now time.Time, failed *failure) *Block {
 	block := &Block{
 		Cause: failed.Outcome, Message: failed.Message, File: failed.File, Since: now,
-		part: failed.Part, reporter: failed.lease.worker, cloneInput: failed.lease.cloneInput,
+		part: failed.Part, reporter: failed.lease.worker, attemptTime: failed.lease.startTime,
 	}
 	if block.Cause == protocol.OutcomeBadSnapshot {
 		block.Cause = protocol.OutcomeNoGoodCopy
@@ -191,6 +181,7 @@ func (s *Scheduler) listUntriedWorkers(now time.Time, block *Block) []*worker {
 // applyFailedRound follows the round r, in which no worker got a good copy. That
 // confirms the block if the answers are definite, or have not been for transientTimeout.
 func (b *Block) applyFailedRound(now time.Time, r *round, transientTimeout time.Duration) {
+	b.attemptTime = r.startTime
 	result, isDefinite := r.selectFailure()
 	if isDefinite {
 		b.definiteTime = now
@@ -201,7 +192,7 @@ func (b *Block) applyFailedRound(now time.Time, r *round, transientTimeout time.
 		b.File, b.Message = result.File, result.Message
 	}
 	b.File.VerifiedCheckpoint = r.verifiedCheckpoint
-	b.isConfirmed, b.cloneInput = true, r.cloneInput
+	b.isConfirmed = true
 }
 
 // findBlockedRange returns the index of the aligned range that cannot be completed while replay fails at
@@ -276,8 +267,15 @@ func (s *Scheduler) expireBlocks(now time.Time) {
 	s.updateWalkBlock(nil)
 }
 
-// advanceRetries lets no block wait in the queue once a source was repaired, since the repair rarely concerns one file.
+// advanceRetries makes the blocks due whose last attempt lacked the present sources. The lowest and those of the engine
+// are due at once. The others leave the queue, also after the end of one, since the repair of a source rarely concerns one file.
 func (s *Scheduler) advanceRetries(now time.Time) {
+	lowest := s.listLowestBlocks()
+	for _, block := range append(slices.Collect(maps.Values(s.blocks)), lowest...) {
+		if s.isStale(block) && (block.Cause != protocol.OutcomeNoGoodCopy || slices.Contains(lowest, block)) {
+			block.makeDue(now)
+		}
+	}
 	if !s.isSourceRepaired {
 		return
 	}
@@ -289,29 +287,16 @@ func (s *Scheduler) advanceRetries(now time.Time) {
 	}
 }
 
-// isOutdated reports whether a new lease would have input that the failed one lacked, for the failed checkpoint or the ledger after block.
-// A lease may need the whole checkpoint of that ledger. Other growth of the sources is ignored, so that a halt beside a following source settles.
-func (s *Scheduler) isOutdated(block *Block) bool {
-	current, previous, next := s.cloneInput, block.cloneInput, block.Boundary+1
-	isNew := func(ledger chain.Sequence) bool { return previous.End < ledger && ledger <= current.End }
-	first := min(next, block.checkpoint)
-	return isNew(first) || isNew(next) || isNew(next.Checkpoint()) || current.End >= first && current.HasDigests && !previous.HasDigests
-}
+// isStale reports whether the last attempt at block began before the sources changed.
+func (s *Scheduler) isStale(block *Block) bool { return block.attemptTime.Before(s.sourceChangeTime) }
 
-// recordCloneInput notes that l, with its input, has failed to pass the blocks in its way.
-func (s *Scheduler) recordCloneInput(l *lease) {
+func (s *Scheduler) isConfirmed(block *Block) bool { return block.isConfirmed && !s.isStale(block) }
+
+// recordAttempt notes that l has failed to pass the blocks in its way.
+func (s *Scheduler) recordAttempt(l *lease) {
 	for _, block := range s.blocks {
 		if next := block.Boundary + 1; l.Range.First <= next && (l.Kind == protocol.LeaseFollow || next <= l.Range.Last) {
-			block.cloneInput = l.cloneInput
-		}
-	}
-}
-
-// advanceOutdatedRetries makes each outdated block due, whether its lease failed before or after the input became known.
-func (s *Scheduler) advanceOutdatedRetries(now time.Time) {
-	for _, block := range s.blocks {
-		if s.isOutdated(block) {
-			block.makeDue(now)
+			block.attemptTime = l.startTime
 		}
 	}
 }
@@ -324,18 +309,14 @@ func (b *Block) makeDue(now time.Time) {
 	}
 }
 
-// RetryBlocks makes the lowest blocks due at once, and the others soon, because the sources have changed.
+// RetryBlocks records that the sources have changed. No earlier attempt confirms a block, whether it has failed yet or not.
 func (s *Scheduler) RetryBlocks(now time.Time) {
+	s.sourceChangeTime = now
 	s.isSourceRepaired = true
-	for _, block := range s.listLowestBlocks() {
-		block.makeDue(now)
-	}
-	for _, block := range s.blocks {
-		if block.Cause != protocol.OutcomeNoGoodCopy {
-			block.makeDue(now)
-		}
-	}
 }
+
+// HasBlocks reports whether replay has failed somewhere, even if ListBlocks omits that as unconfirmed.
+func (s *Scheduler) HasBlocks() bool { return len(s.listLowestBlocks()) > 0 }
 
 // listRetries returns the running retries of the aligned range with the given index.
 func (s *Scheduler) listRetries(index int) []*lease {
@@ -418,12 +399,12 @@ func (s *Scheduler) ListBlocks() []Block {
 		isInFirstRound := block.isProbed && block.probeTime.IsZero() // Its reporter may be at fault.
 		if !block.isPassed && !s.isObsolete(index) && !isInFirstRound {
 			listed := *block
-			listed.Boundary, listed.IsProvisional = s.getReachableBoundary(block), s.isOutdated(block)
+			listed.Boundary = s.getReachableBoundary(block)
 			blocks = append(blocks, listed)
 		}
 	}
 	for index := range blocks {
-		blocks[index].IsUnconfirmed = !blocks[index].isConfirmed
+		blocks[index].IsUnconfirmed = !s.isConfirmed(&blocks[index])
 	}
 	slices.SortStableFunc(blocks, func(a, b Block) int {
 		order := cmp.Or(cmp.Compare(a.Boundary, b.Boundary), compareBools(a.IsUnconfirmed, b.IsUnconfirmed))

@@ -25,8 +25,6 @@ type lease struct {
 	startTime          time.Time
 	activityTime       time.Time
 	stallTimeout       time.Duration
-	// cloneInput is the Scheduler's at the start of the lease, or zero for an adopted one.
-	cloneInput CloneInput
 	// resultTime is that of the start or of the last upload. isStraggler is true if the next upload is overdue.
 	resultTime  time.Time
 	isStraggler bool
@@ -105,7 +103,7 @@ func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease)
 	l := w.addLease(now, protocol.LeaseProgress{
 		ID: message.ID, Kind: message.Kind, Range: message.Range, Loading: true, Replayed: before, Uploaded: before,
 	})
-	l.verifiedCheckpoint, l.cloneInput = s.verifiedCheckpoint, s.cloneInput
+	l.verifiedCheckpoint = s.verifiedCheckpoint
 	l.loadsSnapshot = message.Kind == protocol.LeaseReplay && before != w.retainedLedger && before > 0
 	if message.Kind != protocol.LeaseWalk {
 		w.retainedLedger = 0
@@ -197,7 +195,6 @@ func (s *Scheduler) expireState(now time.Time) {
 	s.expireBadStarts(now)
 	s.expireBlocks(now)
 	s.advanceRetries(now)
-	s.advanceOutdatedRetries(now)
 }
 
 // isReported reports whether the stores hold everything that the lease of h uploaded.

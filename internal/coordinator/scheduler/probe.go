@@ -39,9 +39,9 @@ type round struct {
 	// Otherwise one of block and snapshot is set. Both are cleared once a probe has passed.
 	block    *Block
 	snapshot *failure
-	// verifiedCheckpoint and cloneInput are the Scheduler's at the start.
+	// verifiedCheckpoint is the Scheduler's at startTime.
 	verifiedCheckpoint chain.Sequence
-	cloneInput         CloneInput
+	startTime          time.Time
 }
 
 // probe is a protocol.LeaseProbe. It takes no slot of its worker.
@@ -98,7 +98,8 @@ func (r *round) selectFailure() (selected *protocol.LeaseResult, isDefinite bool
 
 // startRound probes r.part on suspect, if that is not nil, and on other workers.
 func (s *Scheduler) startRound(now time.Time, r *round, suspect *worker) {
-	r.verifiedCheckpoint, r.cloneInput = s.verifiedCheckpoint, s.cloneInput
+	r.verifiedCheckpoint = s.verifiedCheckpoint
+	r.startTime = now
 	s.addProbes(now, r, suspect)
 	s.rounds = append(s.rounds, r)
 }

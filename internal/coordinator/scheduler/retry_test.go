@@ -271,69 +271,57 @@ func TestChangeOfSourcesRetriesAnEngineFailureAtOnce(t *testing.T) {
 	requireSynced(t, h, trust.RetryInterval)
 }
 
-func TestFailureWithOutdatedCloneInputIsRetriedOnce(t *testing.T) {
-	complete := CloneInput{End: 900, HasDigests: true}
-	for name, test := range map[string]struct {
-		leased, current CloneInput
-		isOutdated      bool
-	}{
-		"no source":           {CloneInput{}, complete, true},
-		"no digests":          {CloneInput{End: 900}, complete, true},
-		"first ledger":        {CloneInput{End: 511}, CloneInput{End: 512}, true},
-		"whole checkpoint":    {CloneInput{End: 520}, CloneInput{End: 575}, true},
-		"source lacks ledger": {CloneInput{}, CloneInput{End: 511, HasDigests: true}, false},
-		"source has grown":    {CloneInput{End: 575, HasDigests: true}, complete, false},
-	} {
-		for _, failsFirst := range []bool{true, false} {
-			t.Run(fmt.Sprintf("%s, failsFirst=%t", name, failsFirst), func(t *testing.T) {
-				now, s := time.Unix(1e9, 0), newHarness(1023, 0).Scheduler
-				s.SetCoverage(0, 255, true)
-				s.SetCoverage(1, 511, true)
-				s.SetCoverage(3, 1023, true)
-				applyResults := func(results ...protocol.LeaseResult) {
-					if err := s.ApplyReport(now, "worker", &protocol.WorkerReport{Results: results}); err != nil {
-						t.Fatal(err)
-					}
-				}
-				failLease := func(actions []Action) {
-					if len(actions) != 1 {
-						t.Fatalf("expected one lease, actual %+v", actions)
-					}
-					leased := actions[0].Lease
-					applyResults(protocol.LeaseResult{Outcome: protocol.OutcomeUnsupported, LeaseProgress: protocol.LeaseProgress{
-						ID: leased.ID, Kind: leased.Kind, Range: leased.Range, Replayed: 511, Uploaded: 511,
-					}})
-				}
-				requireProvisional := func(expected bool) {
-					if blocks := s.ListBlocks(); len(blocks) != 1 || blocks[0].IsProvisional != expected {
-						t.Fatalf("expected one block with IsProvisional %t, actual %+v", expected, blocks)
-					}
-				}
-				applyResults()
-				s.SetCloneInput(test.leased)
-				actions := s.Schedule(now)
-				if failsFirst {
-					failLease(actions)
-				}
-				s.SetCloneInput(test.current)
-				if !failsFirst {
-					s.Schedule(now)
-					failLease(actions)
-				}
-				if requireProvisional(test.isOutdated); test.isOutdated {
-					failLease(s.Schedule(now))
-					requireProvisional(false)
-				}
-				if actions := s.Schedule(now); len(actions) > 0 || s.HasWork(now) {
-					t.Fatalf("expected no further retry and no work, actual %+v", actions)
-				}
-			})
+// requireHalt checks whether s lists one block, or else none and has work.
+func requireHalt(t *testing.T, s *Scheduler, now time.Time, expected bool) {
+	t.Helper()
+	if blocks := s.ListBlocks(); len(blocks) > 1 || len(blocks) == 1 != expected || !expected && !s.HasWork(now) {
+		t.Fatalf("expected a block=%t, or else work, actual %+v", expected, blocks)
+	}
+}
+
+func TestFailureOfALeaseWithEarlierSourcesIsRetriedOnce(t *testing.T) {
+	for _, failsFirst := range []bool{true, false} {
+		now, s := time.Unix(1e9, 0), newHarness(1023, 0).Scheduler
+		s.SetCoverage(0, 255, true)
+		s.SetCoverage(1, 511, true)
+		s.SetCoverage(3, 1023, true)
+		applyResults := func(results ...protocol.LeaseResult) {
+			if err := s.ApplyReport(now, "worker", &protocol.WorkerReport{Results: results}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		failLease := func(actions []Action) {
+			if len(actions) != 1 {
+				t.Fatalf("expected one lease, actual %+v", actions)
+			}
+			leased := actions[0].Lease
+			applyResults(protocol.LeaseResult{Outcome: protocol.OutcomeUnsupported, LeaseProgress: protocol.LeaseProgress{
+				ID: leased.ID, Kind: leased.Kind, Range: leased.Range, Replayed: 511, Uploaded: 511,
+			}})
+		}
+		applyResults()
+		actions := s.Schedule(now)
+		if failsFirst {
+			failLease(actions)
+			requireHalt(t, s, now, true)
+		}
+		now = now.Add(time.Second)
+		s.RetryBlocks(now)
+		if !failsFirst {
+			s.Schedule(now)
+			failLease(actions)
+		}
+		requireHalt(t, s, now, false)
+		failLease(s.Schedule(now))
+		requireHalt(t, s, now, true)
+		if actions := s.Schedule(now); len(actions) > 0 || s.HasWork(now) {
+			t.Fatalf("expected no further retry and no work, actual %+v", actions)
 		}
 	}
 }
 
-func TestOutageAtTheStartOfARetryEndsAProvisionalBlock(t *testing.T) {
-	for answer, isProvisional := range map[protocol.AnswerKind]bool{protocol.AnswerTransient: false, protocol.AnswerInvalid: true} {
+func TestOutageAtTheStartOfARetryConfirmsAStaleBlock(t *testing.T) {
+	for answer, isConfirmed := range map[protocol.AnswerKind]bool{protocol.AnswerTransient: true, protocol.AnswerInvalid: false} {
 		now, s := time.Unix(1e9, 0), newHarness(1023, 0).Scheduler
 		s.SetCoverage(0, 255, true)
 		s.SetCoverage(1, 511, true)
@@ -350,11 +338,10 @@ func TestOutageAtTheStartOfARetryEndsAProvisionalBlock(t *testing.T) {
 			}
 		}
 		failLease(protocol.OutcomeUnsupported, nil)
-		s.SetCloneInput(CloneInput{End: 900, HasDigests: true})
+		now = now.Add(time.Second)
+		s.RetryBlocks(now)
 		failLease(protocol.OutcomeBadSnapshot, &protocol.FileFailure{Path: "meta", Answers: []protocol.MirrorAnswer{{Kind: answer}}})
-		if blocks := s.ListBlocks(); len(blocks) != 1 || blocks[0].IsProvisional != isProvisional {
-			t.Errorf("answer %s: expected one block with IsProvisional %t, actual %+v", answer, isProvisional, blocks)
-		}
+		requireHalt(t, s, now, isConfirmed)
 	}
 }
 
@@ -394,58 +381,37 @@ func TestBlockOfAFollowerIsListedAtTheLastLedgerThatCanBeCommitted(t *testing.T)
 	}
 }
 
-// A follower replays its aligned range from the start, so a source that ends below the boundary can have the input that it lacked.
-func TestBlockIsProvisionalOnceASourceHasTheFailedCommittedCheckpoint(t *testing.T) {
-	for name, test := range map[string]struct {
-		leased, current CloneInput
-		isProvisional   bool
-	}{
-		"no source":               {CloneInput{}, CloneInput{End: 705, HasDigests: true}, true},
-		"no digests":              {CloneInput{End: 705}, CloneInput{End: 705, HasDigests: true}, true},
-		"stale source":            {CloneInput{End: 511}, CloneInput{End: 575}, true},
-		"source lacks checkpoint": {CloneInput{}, CloneInput{End: 574, HasDigests: true}, false},
-		"source has grown":        {CloneInput{End: 575}, CloneInput{End: 705}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			now, s := time.Unix(1e9, 0), newHarness(703, 0).Scheduler
-			s.SetCoverage(0, 255, true)
-			s.SetCoverage(1, 511, true)
-			s.SetCoverage(2, 705, false)
-			s.SetTip(710)
-			failFollower := func() {
-				err := s.ApplyReport(now, "worker", &protocol.WorkerReport{})
-				actions := s.Schedule(now)
-				if err != nil || len(actions) != 1 || actions[0].Lease.Kind != protocol.LeaseFollow {
-					t.Fatalf("expected one follower, actual %+v, error %v", actions, err)
-				}
-				leased := actions[0].Lease
-				result := protocol.LeaseResult{
-					LeaseProgress: protocol.LeaseProgress{ID: leased.ID, Kind: leased.Kind, Range: leased.Range, Replayed: 511, Uploaded: 511},
-					Outcome:       protocol.OutcomeNoGoodCopy,
-					File:          &protocol.FileFailure{Path: archive.GetCheckpointPath(archive.CategoryTransactions, 575), Range: chain.Range{First: 512, Last: 575}},
-				}
-				if err := s.ApplyReport(now, "worker", &protocol.WorkerReport{Results: []protocol.LeaseResult{result}}); err != nil {
-					t.Fatal(err)
-				}
-			}
-			requireProvisional := func(expected bool) {
-				if blocks := s.ListBlocks(); len(blocks) != 1 || blocks[0].Boundary != 705 || blocks[0].IsProvisional != expected {
-					t.Fatalf("expected one block with Boundary 705 and IsProvisional %t, actual %+v", expected, blocks)
-				}
-			}
-			s.SetCloneInput(test.leased)
-			failFollower()
-			now = now.Add(time.Second)
-			failFollower() // The first failure is retried at once.
-			s.SetCloneInput(test.current)
-			if requireProvisional(test.isProvisional); test.isProvisional {
-				failFollower()
-				requireProvisional(false)
-			}
-			if actions := s.Schedule(now); len(actions) > 0 {
-				t.Errorf("expected no further retry, actual %+v", actions)
-			}
-		})
+// A follower replays its aligned range from the start, so it can fail at a committed checkpoint.
+func TestBlockOfAFollowerIsRetriedOnceWithNewSources(t *testing.T) {
+	now, s := time.Unix(1e9, 0), newHarness(703, 0).Scheduler
+	s.SetCoverage(0, 255, true)
+	s.SetCoverage(1, 511, true)
+	s.SetCoverage(2, 705, false)
+	s.SetTip(710)
+	failFollower := func() {
+		err := s.ApplyReport(now, "worker", &protocol.WorkerReport{})
+		actions := s.Schedule(now)
+		if err != nil || len(actions) != 1 || actions[0].Lease.Kind != protocol.LeaseFollow {
+			t.Fatalf("expected one follower, actual %+v, error %v", actions, err)
+		}
+		leased := actions[0].Lease
+		result := protocol.LeaseResult{
+			LeaseProgress: protocol.LeaseProgress{ID: leased.ID, Kind: leased.Kind, Range: leased.Range, Replayed: 511, Uploaded: 511},
+			Outcome:       protocol.OutcomeNoGoodCopy,
+			File:          newFileFailure(575).File,
+		}
+		if err := s.ApplyReport(now, "worker", &protocol.WorkerReport{Results: []protocol.LeaseResult{result}}); err != nil {
+			t.Fatal(err)
+		}
+		now = now.Add(time.Second)
+	}
+	failFollower()
+	failFollower() // The first failure is retried at once.
+	s.RetryBlocks(now)
+	requireHalt(t, s, now, false)
+	failFollower()
+	if blocks, actions := s.ListBlocks(), s.Schedule(now); len(blocks) != 1 || blocks[0].Boundary != 705 || len(actions) > 0 {
+		t.Errorf("expected one block with Boundary 705 and no further retry, actual %+v and %+v", blocks, actions)
 	}
 }
 

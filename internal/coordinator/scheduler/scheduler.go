@@ -113,6 +113,8 @@ type Scheduler struct {
 	retryQueue      trust.RetryQueue
 	// isSourceRepaired is true from the end of a block until the others are due.
 	isSourceRepaired bool
+	// sourceChangeTime is that of the last call of RetryBlocks.
+	sourceChangeTime time.Time
 	transientTimeout time.Duration
 
 	followStart        int // first index that the followers own; beyond all segments without any
@@ -120,7 +122,6 @@ type Scheduler struct {
 	isFollowingStopped bool
 	isSuspended        bool
 	isCloning          bool
-	cloneInput         CloneInput
 	verifiedCheckpoint chain.Sequence
 	followRetryTime    time.Time // before which no further follower starts
 
@@ -206,9 +207,6 @@ func (s *Scheduler) HoldThrough(ledger chain.Sequence) { s.heldThrough = ledger 
 
 // SetCloning records whether stores are taking ledgers from a clone source. Meanwhile only header walks start.
 func (s *Scheduler) SetCloning(isCloning bool) { s.isCloning = isCloning }
-
-// SetCloneInput records what the leases that start from now on are told about the clone sources.
-func (s *Scheduler) SetCloneInput(input CloneInput) { s.cloneInput = input }
 
 // Schedule returns the actions that the events so far and the time call for.
 // Call it after events, and about ten times a second without any.

@@ -57,7 +57,7 @@ func (s *Scheduler) ruleOutSnapshot(now time.Time, failed *failure) {
 	s.markBadStart(now, s.size.Index(failed.Range.First))
 	s.badSnapshots = append(s.badSnapshots, failed.LeaseResult)
 	if failed.File != nil && failed.File.HasAnswer(protocol.AnswerTransient) {
-		s.recordCloneInput(failed.lease) // Earlier starts may meet the same outage without ever reaching a block.
+		s.recordAttempt(failed.lease) // Earlier starts may meet the same outage without ever reaching a block.
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 	if s.isWaitingForOutage(now) {
 		return false
 	}
-	if slices.ContainsFunc(s.listLowestBlocks(), func(block *Block) bool { return !block.isConfirmed }) {
+	if slices.ContainsFunc(s.listLowestBlocks(), func(block *Block) bool { return !s.isConfirmed(block) }) {
 		return true
 	}
 	if slices.ContainsFunc(s.rounds, func(r *round) bool { return r.snapshot != nil && !r.snapshot.lease.isRetry }) {

@@ -82,7 +82,7 @@ func (s *Scheduler) updateWalkBlock(ended *failure) {
 	if ended != nil && ended.File != nil && ended.File.Path == lowest.File.Path { // The end of a walk may uncover another's failure.
 		reporter = ended.lease.worker
 	}
-	s.walkBlock = newBlock(lowest.Since, &failure{result, &lease{worker: reporter}})
+	s.walkBlock = newBlock(lowest.Since, &failure{result, &lease{worker: reporter, startTime: s.sourceChangeTime}})
 	s.walkBlock.walk, s.walkBlock.isConfirmed = lowest, s.walkBlock.part == nil
 }
 

@@ -22,6 +22,8 @@ type CloneDigests struct {
 	Last chain.Sequence
 	// ByLedger holds the known content digests from the ledger before the lease. Meta up to Last is used only if they prove it.
 	ByLedger map[chain.Sequence]chain.Hash
+	// IsPending is true while a source that has not answered may still give them. The network's meta is then not used up to Last.
+	IsPending bool `json:",omitempty"`
 }
 
 // CloneRequest leases ledgers to a worker, which takes them from one of Sources, proves them and uploads them.
