@@ -25,8 +25,8 @@ const (
 	electionTicks  = 5 * heartbeatTicks
 	tickInterval   = protocol.HeartbeatInterval / heartbeatTicks
 
-	// FailureTimeout is the silence after which a member counts as failed. It grows with the round trip to that member.
-	FailureTimeout = electionTicks * tickInterval
+	// FailureTimeout is the silence after which a member counts as failed, and electionTicks ticks. It grows with the round trip to that member.
+	FailureTimeout = protocol.FailureTimeout
 	// maxFailureTimeout limits that growth.
 	maxFailureTimeout = 8 * FailureTimeout
 	// absenceTimeout is how long the group keeps an absent coordinator, or replaced store, among the members that a cold start must hear.

@@ -68,9 +68,12 @@ func (m *machine) getLeader() Process {
 func (m *machine) tickGroup() {
 	g := m.group
 	// An election must outlast its round trips, so raft's clock slows down on slow links.
-	// An established leader's does not, because its heartbeats need not wait for their replies.
+	// A leader's does not, because its heartbeats need not wait for their replies.
 	isDue := m.now.Sub(g.tickTime) > m.timeout/electionTicks-tickInterval/2
-	if isDue || g.isEstablishedLeader() {
+	if isLeader := g.BasicStatus().RaftState == raft.StateLeader; isDue || isLeader {
+		if isLeader {
+			m.excuseSlowVoters()
+		}
 		g.tickTime = m.now
 		g.Tick()
 		m.drainReady(causeTick)
@@ -82,6 +85,21 @@ func (m *machine) tickGroup() {
 		}
 	}
 	m.reconcile()
+}
+
+// excuseSlowVoters keeps raft's quorum check, whose period is fixed, from deposing a leader whose voters are slower but within
+// their failure timeouts. A reply without a context marks its sender as active, and confirms neither a read nor an entry.
+func (m *machine) excuseSlowVoters() {
+	g := m.group
+	if m.timeout == FailureTimeout || !m.heartbeatTime.Equal(g.tickTime) {
+		return
+	}
+	term := g.BasicStatus().HardState.GetTerm()
+	for _, voter := range slices.Concat(g.last.Voters, g.last.PreviousVoters) {
+		if p := m.peers[voter.ProcessID]; p != nil && m.now.Sub(p.replyTime) < p.getTimeout() && !p.isDisconnected {
+			_ = g.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(voter.RaftID), To: new(g.raftID), Term: new(term)})
+		}
+	}
 }
 
 // forgetLeader starts an election early if the disconnected peer was the leader. The voters stand one after another.
@@ -115,6 +133,9 @@ func (m *machine) receiveRaft(p *peer, received *message) {
 	hadQuorum := m.hasQuorum()
 	g.senders[decoded.GetFrom()] = p.Process
 	g.leadership.recordActivity(decoded.GetFrom(), m.now)
+	if raft.IsResponseMsg(decoded.GetType()) {
+		p.replyTime = m.now
+	}
 	_ = g.Step(decoded) // fails for a reply from a removed node
 	// Raft answers the reads of a removed node too, which gets no entries.
 	if g.BasicStatus().Lead == decoded.GetFrom() && decoded.GetType() != pb.MsgReadIndexResp {

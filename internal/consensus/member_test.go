@@ -399,3 +399,19 @@ func TestUpdateRefusesInvalidRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderThatIsElectedOverARoundTripOfFourSecondsCommits(t *testing.T) {
+	runCluster(t, 5, 1, func(c *testCluster) {
+		leader := c.getRaftLeader("c0")
+		c.network.SetLatency(2*time.Second, 0, 1)
+		time.Sleep(15 * time.Second)
+		c.kill(leader)
+		// Elections are random, so the bound is several times what one election and the commits take.
+		deadline := time.Now().Add(15 * time.Minute)
+		for ledger := range chain.Sequence(20) {
+			if err := c.update("c0", time.Until(deadline), func(record *protocol.Record) { record.Watermark.Ledger = 1000 + ledger }); err != nil {
+				c.t.Fatalf("commit %d: %v", ledger+1, err)
+			}
+		}
+	})
+}

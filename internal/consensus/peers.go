@@ -16,6 +16,8 @@ type peer struct {
 	header    header
 	heardTime time.Time
 	roundTrip time.Duration
+	// replyTime is when it last answered a raft message.
+	replyTime time.Time
 	// isDisconnected is true from the end of its last link until its next message. A killed process needs no timeout.
 	isDisconnected bool
 	// directTime is when it was last heard on a direct link that has not ended. relayID is the process that last relayed for it.

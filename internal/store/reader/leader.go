@@ -11,8 +11,8 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// leaderTimeout is as long as a failover may take.
-const leaderTimeout = 3 * time.Second
+// leaderTimeout is as long as a failover may take, on a link without latency.
+const leaderTimeout = 12 * protocol.HeartbeatInterval
 
 // maxLeaderCalls is how many calls of one kind may be in flight. With one, a
 // caller first waits for the end of the call before its own.
@@ -50,6 +50,7 @@ func (c *batchedCall[Reply]) call(ctx context.Context) (*Reply, error) {
 	c.mutex.Unlock()
 
 	var err error
+	timeout := c.leader.AddLatency(leaderTimeout)
 	select {
 	case <-batch.done:
 		if err = batch.err; err == nil {
@@ -58,8 +59,8 @@ func (c *batchedCall[Reply]) call(ctx context.Context) (*Reply, error) {
 		if _, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting {
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-	case <-time.After(leaderTimeout):
-		err = fmt.Errorf("no reply within %v", leaderTimeout)
+	case <-time.After(timeout):
+		err = fmt.Errorf("no reply within %v", timeout)
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
@@ -77,7 +78,7 @@ func (c *batchedCall[Reply]) runBatches() {
 		if batch == nil {
 			return
 		}
-		ctx, cancel := context.WithTimeout(c.ctx, leaderTimeout)
+		ctx, cancel := context.WithTimeout(c.ctx, c.leader.AddLatency(leaderTimeout))
 		batch.reply, batch.err = transport.CallLeader[protocol.Empty, Reply](ctx, c.leader, c.procedure, &protocol.Empty{})
 		cancel()
 		close(batch.done)

@@ -22,6 +22,9 @@ const (
 	// HeartbeatInterval is the longest time between two messages on a stream,
 	// in either direction. An empty message is a heartbeat.
 	HeartbeatInterval = 250 * time.Millisecond
+	// FailureTimeout is the silence after which a member counts as failed, on a link without latency.
+	// The timers between processes derive from both.
+	FailureTimeout = 5 * HeartbeatInterval
 	// MaxBatchItems limits the receipts, ranges or digests in one message.
 	MaxBatchItems = 16384
 )

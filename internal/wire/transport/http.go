@@ -6,18 +6,21 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"time"
+
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
-	dialTimeout      = 3 * time.Second
-	handshakeTimeout = 5 * time.Second
-	idleTimeout      = time.Minute
+	// maxRoundTrip bounds the reply to a SYN or a ping.
+	maxRoundTrip     = 4 * protocol.FailureTimeout
+	dialTimeout      = maxRoundTrip
+	handshakeTimeout = 2 * maxRoundTrip
+	idleTimeout      = 12 * maxRoundTrip
 	bulkBufferBytes  = 64 << 10
 )
 
 // pingConfig closes an HTTP/2 connection whose peer is paused or cut off.
-var pingConfig = http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second}
+var pingConfig = http.HTTP2Config{SendPingTimeout: leaderSilenceTimeout, PingTimeout: maxRoundTrip}
 
 // Serve serves handler with mutual TLS, over HTTP/1.1 and HTTP/2, until ctx
 // ends. It then closes the listener and every connection, and returns nil.
@@ -28,8 +31,8 @@ func Serve(ctx context.Context, listener net.Listener, credentials *Credentials,
 		TLSConfig:         credentials.NewTLSConfig(),
 		BaseContext:       func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
 		ConnContext:       addConn,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       2 * idleTimeout,
 		HTTP2:             &http2Config,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}

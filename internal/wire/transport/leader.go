@@ -9,21 +9,22 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
 	awaitLeadershipProcedure = "/ledgersync.Coordinator/AwaitLeadership"
 	// pollDuration is how long a coordinator that does not lead holds a poll.
-	pollDuration  = 1500 * time.Millisecond
-	retryInterval = 25 * time.Millisecond
+	pollDuration  = 6 * protocol.HeartbeatInterval
+	retryInterval = protocol.HeartbeatInterval / 10
 	// leaderSilenceTimeout is how long a client waits for a leader that sends nothing, on a link without latency.
-	leaderSilenceTimeout = 2 * time.Second
+	leaderSilenceTimeout = 8 * protocol.HeartbeatInterval
 	// maxSilenceTimeout is that time on the slowest link. It also bounds a poll, whose dead connection the pings detect sooner.
-	maxSilenceTimeout = 30 * time.Second
+	maxSilenceTimeout = 24 * protocol.FailureTimeout
 	// silentRoundTrips is the number of round trips that may precede a reply: for TCP, TLS, the request and the leader's read of the record.
 	silentRoundTrips = 4
 	// successorDelay is the silence after which a client also looks for a new leader, and changes to it if there is one.
-	successorDelay = 600 * time.Millisecond
+	successorDelay = protocol.FailureTimeout / 2
 )
 
 type awaitReply struct {
@@ -72,8 +73,9 @@ func (c *LeaderClient) Close() {
 	c.callClient.CloseIdleConnections()
 }
 
-func (c *LeaderClient) getSilenceTimeout() time.Duration {
-	return min(leaderSilenceTimeout+silentRoundTrips*time.Duration(c.roundTrip.Load()), maxSilenceTimeout)
+// AddLatency returns timeout with the time that a call spends on the link to the leader, as last measured.
+func (c *LeaderClient) AddLatency(timeout time.Duration) time.Duration {
+	return min(timeout+silentRoundTrips*time.Duration(c.roundTrip.Load()), maxSilenceTimeout)
 }
 
 // findLeader returns the last known leader, or polls all coordinators at once until one leads or
@@ -178,7 +180,7 @@ func CallLeader[Request, Reply any](ctx context.Context, c *LeaderClient, proced
 		if err != nil {
 			return nil, err
 		}
-		timeout = max(timeout, c.getSilenceTimeout())
+		timeout = max(timeout, c.AddLatency(leaderSilenceTimeout))
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		silence := time.AfterFunc(timeout, func() { cancel(errLeaderSilent) })
 		stopWatching := c.watchForSuccessor(attemptContext, leader, cancel)

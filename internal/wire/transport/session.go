@@ -8,18 +8,19 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/wire/protocol"
 
 	"connectrpc.com/connect"
 )
 
 // When, and then how often, a process without a leader logs why.
 const (
-	leaderWarningDelay    = 3 * time.Second
-	leaderWarningInterval = 10 * time.Second
+	leaderWarningDelay    = 2 * pollDuration
+	leaderWarningInterval = 8 * protocol.FailureTimeout
 )
 
 // maxSessionBackoff separates sessions that keep ending at once, as those of a store whose name is in use do.
-const maxSessionBackoff = 500 * time.Millisecond
+const maxSessionBackoff = 2 * protocol.HeartbeatInterval
 
 // Stream is one end of a session. One goroutine may send while another receives.
 type Stream[Outgoing, Incoming any] interface {
@@ -100,7 +101,7 @@ func runSession[Report, Command any](ctx context.Context, c *LeaderClient, leade
 			cancel(err)
 		}
 	}()
-	timeout := c.getSilenceTimeout()
+	timeout := c.AddLatency(leaderSilenceTimeout)
 	silence := time.AfterFunc(timeout, func() { cancel(errLeaderSilent) })
 	for ctx.Err() == nil {
 		silence.Reset(timeout)

@@ -5,14 +5,16 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"ledgersync/internal/wire/protocol"
 )
 
 // KeepAliveInterval is how often a busy server sends "102 Processing".
-const KeepAliveInterval = 500 * time.Millisecond
+const KeepAliveInterval = 2 * protocol.HeartbeatInterval
 
 // TransferStallTimeout ends a transfer whose client is paused or cut off, and
 // the keep-alives of an upload whose disk hangs.
-const TransferStallTimeout = time.Minute
+const TransferStallTimeout = 48 * protocol.FailureTimeout
 
 // KeepAlive sends "102 Processing" while a request is being worked on, so that
 // the client can tell a busy store from a paused one.
