@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +19,7 @@ func init() {
 }
 
 // adminTimeout bounds the wait for a leading coordinator.
-const adminTimeout = 10 * time.Second
+const adminTimeout = 8 * protocol.FailureTimeout
 
 func newMirrorAddCommand() *cobra.Command {
 	command := newAdminCommand(&cobra.Command{

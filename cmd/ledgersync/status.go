@@ -19,7 +19,7 @@ import (
 func init() { rootCommands = append(rootCommands, newStatusCommand) }
 
 // statusRetryTimeout outlasts a coordinator failover.
-const statusRetryTimeout = 4 * time.Second
+const statusRetryTimeout = 16 * protocol.HeartbeatInterval
 
 type statusFlags struct {
 	node              nodeFlags

@@ -25,7 +25,7 @@ const (
 	// evidenceLifetime is how long an answer shows that the node knows the tip. It outlasts a call that waits for a rate limit.
 	evidenceLifetime = httpclient.StallTimeout * 3 / 2
 	// frozenTipDelay is how long a tip that has moved before may stand still. Stellar RPC calls itself unhealthy after the same time.
-	frozenTipDelay = 30 * time.Second
+	frozenTipDelay = 3 * httpclient.StallTimeout
 )
 
 // tipView is what the leader knows of the trusted network.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -18,7 +19,7 @@ import (
 
 // Defaults of Options.
 const (
-	DefaultTransientTimeout = 5 * time.Minute
+	DefaultTransientTimeout = mirror.DefaultTransientTimeout
 	DefaultPublishGrace     = 5 * time.Minute
 )
 

@@ -13,7 +13,7 @@ const (
 	// problemLifetime is how long status keeps an error that has not recurred.
 	problemLifetime = time.Hour
 	// minProblemDuration is how long an error counts as present, so that a client which polls sees it.
-	minProblemDuration = 15 * time.Second
+	minProblemDuration = 3 * absenceDelay
 	maxProblems        = 100
 )
 

@@ -21,7 +21,7 @@ import (
 // a failover they may first have to notice that the old leader is silent.
 const (
 	warmWorkerWait = 6 * protocol.HeartbeatInterval
-	coldWorkerWait = 400 * time.Millisecond
+	coldWorkerWait = 8 * tickInterval
 )
 
 var errWorkerLeft = errors.New("the worker has left")

@@ -25,7 +25,7 @@ const (
 )
 
 // retryDelay follows a failure of the disk or a refused session.
-const retryDelay = time.Second
+const retryDelay = 4 * protocol.HeartbeatInterval
 
 // Options configures a Replica.
 type Options struct {

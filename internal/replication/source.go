@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // fetchTimeout is how long one member's answer is awaited before another is asked for the same items.
-const fetchTimeout = time.Second
+const fetchTimeout = 4 * protocol.HeartbeatInterval
 
 // Restorer is the leader's state, which takes what other members hold beyond the leader's own replica.
 type Restorer interface {

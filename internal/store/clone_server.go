@@ -31,7 +31,7 @@ const (
 	// queryAddressPath, on the internal port only, answers with the store's element of clonesource.Manifest.Stores.
 	queryAddressPath = "/store/query-address"
 	// peerStallTimeout fails a relayed request early enough to try another replica before the client times out.
-	peerStallTimeout = 4 * time.Second
+	peerStallTimeout = 16 * protocol.HeartbeatInterval
 	// maxBackupUploads bounds the memory and the disk reads of uploads to a backup.
 	maxBackupUploads = 8
 )

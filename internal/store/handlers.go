@@ -11,13 +11,14 @@ import (
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
 
 const (
 	// identityTimeout is how long an upload waits for a new store to hear from the leader.
-	identityTimeout = 2 * time.Second
+	identityTimeout = 8 * protocol.HeartbeatInterval
 )
 
 // errResponseStarted marks the error of a handler that has sent a part of its body.

@@ -8,16 +8,17 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
 	// flushInterval is how far the reported ledger on disk may lag.
-	flushInterval = 250 * time.Millisecond
+	flushInterval = protocol.HeartbeatInterval
 	// recheckInterval separates the reads of a segment that could not be read.
-	recheckInterval = time.Second
+	recheckInterval = 4 * protocol.HeartbeatInterval
 	// diskTimeout is how long a write may block before the store refuses uploads. It is
 	// below the time after which a worker times out on a paused store.
-	diskTimeout = 2500 * time.Millisecond
+	diskTimeout = 2 * protocol.FailureTimeout
 )
 
 func (s *server) startMaintenance() {

@@ -50,7 +50,7 @@ const bucketCacheDirectoryName = "bucket-cache"
 
 // joinTimeout is how long a starting store delays its clients, so that a running node can first
 // refuse the directory of another node that was given the same node_id.
-const joinTimeout = time.Second
+const joinTimeout = 4 * protocol.HeartbeatInterval
 
 // preloadDivisor limits the index data that a start reads into the page cache to an eighth of the memory.
 const preloadDivisor = 8

@@ -3,16 +3,18 @@ package worker
 import (
 	"slices"
 	"time"
+
+	"ledgersync/internal/platform/httpclient"
 )
 
 const (
-	minPollInterval = 20 * time.Millisecond
-	maxPollInterval = time.Second
+	minPollInterval = maxPollInterval / 50
+	maxPollInterval = httpclient.StallTimeout / 10
 	// pollsPerClose is the number of polls from the earliest to the usual close time.
 	pollsPerClose = 4
 	// Until a time between closes is known, polls are initialPollInterval apart. They slow
 	// down to one for each initialBackoffDivisor of the time waited, in case the network has stopped.
-	initialPollInterval   = 250 * time.Millisecond
+	initialPollInterval   = maxPollInterval / 4
 	initialBackoffDivisor = 32
 	// closeGapCount is the number of recent times between closes that predict the next.
 	closeGapCount = 8

@@ -36,8 +36,8 @@ const (
 const (
 	// stopGracePeriod is how long a store or coordinator has to stop. Both are crash-safe.
 	stopGracePeriod = 2 * time.Second
-	minPollInterval = 10 * time.Millisecond
-	maxPollInterval = 250 * time.Millisecond
+	minPollInterval = maxPollInterval / 25
+	maxPollInterval = protocol.HeartbeatInterval
 	maxCoordinators = 3
 )
 

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/protocol"
@@ -16,9 +15,9 @@ import (
 
 const (
 	// removalCallTimeout bounds the wait for one coordinator, which may itself be the lost member.
-	removalCallTimeout = 5 * time.Second
+	removalCallTimeout = 4 * protocol.FailureTimeout
 	// coldStartTimeout bounds the wait for the cold start that a removal permits.
-	coldStartTimeout = 10 * time.Second
+	coldStartTimeout = 8 * protocol.FailureTimeout
 )
 
 // ErrRemovalPending reports that the node still has no quorum. Until it has, only the coordinators' memory holds the removal.

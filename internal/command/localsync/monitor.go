@@ -18,12 +18,12 @@ const (
 	// retainedWorkers is how many workers stay for following and repair.
 	retainedWorkers = 2
 	// releaseDelay is how long the node has no backlog before the other workers are released.
-	releaseDelay       = time.Second
+	releaseDelay       = 4 * protocol.HeartbeatInterval
 	releaseGracePeriod = 5 * time.Second
 	// backlogSegments is the amount of unfinished work above which the released workers return.
 	backlogSegments = 16
 	// leaderWarningInterval is how often the absence of a leading coordinator is reported.
-	leaderWarningInterval = 15 * time.Second
+	leaderWarningInterval = 12 * protocol.FailureTimeout
 )
 
 // HaltError reports that the sync halted and ExitWhenSynced was set.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -25,9 +26,9 @@ import (
 
 const (
 	// startTimeout is the longest delay that Run adds for sources that do not answer.
-	startTimeout  = 3 * time.Second
-	retryInterval = 100 * time.Millisecond
-	probeTimeout  = 30 * time.Second
+	startTimeout  = httpclient.StallTimeout * 3 / 10
+	retryInterval = httpclient.StallTimeout / 100
+	probeTimeout  = 3 * httpclient.StallTimeout
 )
 
 // Options describes the sync.

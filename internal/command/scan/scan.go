@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -25,7 +26,7 @@ import (
 // Defaults for zero values in Options.
 const (
 	DefaultConcurrency = 256
-	DefaultTimeout     = 15 * time.Second
+	DefaultTimeout     = httpclient.StallTimeout * 3 / 2
 )
 
 // A checkpoint in progress holds its records in memory. Beyond checkpointConcurrency

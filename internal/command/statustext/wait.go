@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/platform/wait"
@@ -14,7 +13,7 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-const waitPollInterval = 500 * time.Millisecond
+const waitPollInterval = 2 * protocol.HeartbeatInterval
 
 // ErrHalted reports a node that cannot become synced without a repair.
 var ErrHalted = errors.New("the node is halted")

@@ -10,7 +10,7 @@ import (
 )
 
 // rateInterval is the shortest time over which a lease's rate is measured.
-const rateInterval = 400 * time.Millisecond
+const rateInterval = protocol.HeartbeatInterval * 8 / 5
 
 // ApplyReport records a report of the named worker. A report with a Hello
 // connects the worker and replaces its leases by those that it lists. The error

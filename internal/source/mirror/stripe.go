@@ -23,7 +23,7 @@ const (
 	pieceBytes = prefixBytes
 	// A file has one piece in flight, and another for each that it consumed in the
 	// last readAheadHorizon. A slow piece then delays nothing, if Config.ReadAheadBytes allows as many.
-	readAheadHorizon   = time.Second
+	readAheadHorizon   = stallTimeout / 10
 	minReadAheadPieces = 16
 )
 

@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"regexp"
-	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/nodeclient"
@@ -15,7 +15,7 @@ import (
 
 const (
 	claimDirectory = ".ledgersync-claims"
-	releaseTimeout = 5 * time.Second
+	releaseTimeout = httpclient.StallTimeout / 2
 )
 
 // claimKey captures the ledger and the hash of a claim.

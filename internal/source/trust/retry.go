@@ -1,12 +1,16 @@
 package trust
 
-import "time"
+import (
+	"time"
+
+	"ledgersync/internal/platform/httpclient"
+)
 
 const (
 	// RetryInterval is the least time between two attempts at a file without a good copy.
-	RetryInterval = 5 * time.Second
+	RetryInterval = httpclient.StallTimeout / 2
 	// retrySpacing separates the attempts at different files.
-	retrySpacing = 250 * time.Millisecond
+	retrySpacing = RetryInterval / 20
 )
 
 // RetryQueue gives out the times of retries, so that their rate is bounded however many files have no good copy.

@@ -9,23 +9,24 @@ import (
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
 	// readTimeout bounds a read or a search, with its retries.
-	readTimeout = 5 * time.Second
+	readTimeout = 4 * protocol.FailureTimeout
 	// firstAttemptTimeout is when the peers that failed are asked again although another is still silent.
-	firstAttemptTimeout = time.Second
+	firstAttemptTimeout = readTimeout / 5
 	// markTimeout is how long a read waits for a holder to learn that its segment is stitched.
 	// The watermark needs only a majority of the stores, so a client can hear of it first.
 	markTimeout = leaderTimeout
 	// hedgeDelay is how long a read waits for one holder before it also asks the next.
-	hedgeDelay = 25 * time.Millisecond
+	hedgeDelay = protocol.HeartbeatInterval / 10
 	// avoidDuration is how long a peer that failed is asked last.
-	avoidDuration = time.Second
+	avoidDuration = firstAttemptTimeout
 	// stragglerTimeout lets the calls that are no longer needed finish, which is
 	// cheaper than a stream reset and refreshes the peer's coverage.
-	stragglerTimeout = 100 * time.Millisecond
+	stragglerTimeout = 4 * hedgeDelay
 )
 
 // retryDelays precede the later attempts. A segment that moves or is superseded

@@ -20,7 +20,7 @@ const (
 	firstChunkBytes = 256 << 10
 	chunkBytes      = 1 << 20
 	// locateTimeout bounds the wait for peers when a miss only costs a mirror request.
-	locateTimeout = time.Second
+	locateTimeout = firstAttemptTimeout
 )
 
 type readFileRequest struct {

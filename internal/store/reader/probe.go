@@ -10,7 +10,7 @@ import (
 )
 
 // unreachableDelay exceeds the time in which the leader notices a store that has stopped.
-const unreachableDelay = 5 * time.Second
+const unreachableDelay = 4 * protocol.FailureTimeout
 
 var probeOperation = operation[protocol.Empty, protocol.Empty]{"Probe", func(_ execution, request *protocol.Empty) (*protocol.Empty, error) { return request, nil }}
 

@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/source/trust"
@@ -19,7 +18,7 @@ import (
 )
 
 // callTimeout outlasts a coordinator failover.
-const callTimeout = 8 * time.Second
+const callTimeout = 32 * protocol.HeartbeatInterval
 
 // WriteReport writes the report as of one linearizable watermark. It writes
 // nothing if no coordinator leads. After an error the output is not valid JSON.

@@ -35,7 +35,7 @@ const (
 	// KeepAliveInterval is how often a busy store sends "102 Processing".
 	KeepAliveInterval = transport.KeepAliveInterval
 	// DefaultStallTimeout is the default of Client.StallTimeout.
-	DefaultStallTimeout = 3 * time.Second
+	DefaultStallTimeout = 6 * transport.KeepAliveInterval
 
 	// LargeUploadBytes is the size from which an upload waits for credit.
 	LargeUploadBytes = 256 << 10
