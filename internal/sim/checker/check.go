@@ -61,6 +61,7 @@ type finalCheck struct {
 	watermark        chain.Sequence
 	violations       violationList
 	transactionCount atomic.Uint64
+	paymentStreams   []*Operation // those of the history that have Payments
 }
 
 // Check validates the history, then reads every ledger and archive file up to
@@ -151,6 +152,9 @@ func (f *finalCheck) checkData(ctx context.Context, history []*Operation) error 
 	for _, operation := range history {
 		if operation.Defect != nil {
 			continue
+		}
+		if operation.Payments != nil {
+			f.paymentStreams = append(f.paymentStreams, operation)
 		}
 		for _, claim := range operation.Claims {
 			byCheckpoint[claim.Ledger.Checkpoint()] = append(byCheckpoint[claim.Ledger.Checkpoint()], observation{claim, operation})

@@ -119,9 +119,11 @@ func (c *checkpointCheck) readReference(ctx context.Context) error {
 			c.lastLedger.copyFrom(ledger)
 		}
 		if isObserved[sequence] {
-			return c.deriveTransactions(ledger)
+			if err := c.deriveTransactions(ledger); err != nil {
+				return err
+			}
 		}
-		return nil
+		return c.checkPaymentStreams(ledger)
 	})
 	c.addExpected(fileClaims...)
 	return err

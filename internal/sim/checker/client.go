@@ -45,6 +45,7 @@ type client struct {
 	http     *http.Client
 	// acceptsClearedMerges is true for the engine none; see pendingOutputPattern.
 	acceptsClearedMerges bool
+	accept               string // the Accept header, or empty
 }
 
 func newClients(endpoints []string, timeout time.Duration, hasNoMeta bool) []client {
@@ -53,7 +54,7 @@ func newClients(endpoints []string, timeout time.Duration, hasNoMeta bool) []cli
 	httpClient := &http.Client{Timeout: timeout, Transport: transport}
 	clients := make([]client, len(endpoints))
 	for index, endpoint := range endpoints {
-		clients[index] = client{strings.TrimSuffix(endpoint, "/"), httpClient, hasNoMeta}
+		clients[index] = client{endpoint: strings.TrimSuffix(endpoint, "/"), http: httpClient, acceptsClearedMerges: hasNoMeta}
 	}
 	return clients
 }
@@ -81,6 +82,9 @@ func (c client) send(ctx context.Context, kind, path string, body []byte, consum
 	var response *http.Response
 	if err == nil {
 		request.Header.Set("Content-Type", "application/json")
+		if c.accept != "" {
+			request.Header.Set("Accept", c.accept)
+		}
 		if c.acceptsClearedMerges {
 			request.Header.Set("Ledgersync-Accept-Cleared-Merges", "true")
 		}

@@ -45,6 +45,8 @@ type Operation struct {
 	AtLeast chain.Sequence `json:"watermark_at_least"`
 	AtMost  chain.Sequence `json:"watermark_at_most"`
 	Claims  []Claim        `json:"claims,omitempty"`
+	// Payments is set if a stream delivered any.
+	Payments *StreamedPayments `json:"payments,omitempty"`
 	// Defect is set if the reply is wrong by itself.
 	Defect *Violation `json:"defect,omitempty"`
 

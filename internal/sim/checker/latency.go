@@ -23,6 +23,8 @@ func (o *Operation) listGroups() []string {
 	switch o.Kind {
 	case kindLeaderStatus:
 		return nil
+	case kindPaymentStream: // Its duration is no latency.
+		return []string{o.Kind}
 	case kindStatus, kindProbe:
 		return []string{o.Kind, GroupAll}
 	case kindReadyz, rpc.GetHealthMethodName:

@@ -82,7 +82,7 @@ func (r *Recorder) RecordLeaderStatus(invoked time.Time, status *protocol.Status
 
 // Run polls the status of every endpoint until ctx ends. With a workload it
 // also sends perSecond requests a second, in turn to each endpoint and without
-// waiting for earlier replies. Requests that ctx interrupts are not recorded.
+// waiting for earlier replies, and runs two deposit monitors. Requests that ctx interrupts are not recorded.
 func (r *Recorder) Run(ctx context.Context, workload *Workload, perSecond float64) {
 	var group sync.WaitGroup
 	defer r.clients[0].http.CloseIdleConnections()
@@ -103,6 +103,10 @@ func (r *Recorder) Run(ctx context.Context, workload *Workload, perSecond float6
 	}
 	if workload == nil {
 		return
+	}
+	if workload.hasMeta && len(workload.transactions) > 0 {
+		group.Go(func() { r.monitorDeposits(ctx, workload.transactions[len(workload.transactions)/4].source, 0) })
+		group.Go(func() { r.monitorTip(ctx) })
 	}
 	start := time.Now()
 	for count := 0; wait.Sleep(ctx, time.Until(start.Add(time.Duration(float64(count)/perSecond*float64(time.Second))))); count++ {
