@@ -13,7 +13,6 @@ import (
 	"iter"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -109,8 +108,7 @@ type Handler struct {
 	genesisEntry atomic.Pointer[[]byte] // computed on first use
 	shadows      segment.ShadowCache
 
-	feed           ledgerFeed
-	getStreamLimit func() int
+	feed ledgerFeed
 	// knownAccounts has accounts that are participants of a stitched transaction, which they stay.
 	knownAccounts *lru.Cache[[32]byte, struct{}]
 	feeStats      atomic.Pointer[sdkhorizon.FeeStats] // of the latest request
@@ -128,7 +126,6 @@ func NewHandler(backend Backend, options Options) *Handler {
 		memory: admission.NewBudget(options.MemoryBytes), streamMemory: admission.NewBudget(options.MemoryBytes),
 		bodyMemory: admission.NewBudget(bodyMemoryBytes), parserMemory: admission.NewBudget(bodyMemoryBytes),
 	}
-	h.getStreamLimit = sync.OnceValue(computeStreamLimit)
 	h.knownAccounts, _ = lru.New[[32]byte, struct{}](knownAccountCount) // fails only for a size below 1
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
 	h.handleJSON("GET /v1/watermark", costOfStatus, h.getWatermark)

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/query/horizon"
 	"ledgersync/internal/stellar/chain"
@@ -61,14 +60,10 @@ func (s *feedState) getLedgersFrom(first chain.Sequence) []*feedLedger {
 }
 
 // subscribe returns the state of the feed, which is updated until the caller calls unsubscribe.
-// Streams get at most three quarters of the port's connections, so that they never exclude queries and probes.
-func (h *Handler) subscribe() (*atomic.Pointer[feedState], error) {
+func (h *Handler) subscribe() *atomic.Pointer[feedState] {
 	feed := &h.feed
 	feed.mutex.Lock()
 	defer feed.mutex.Unlock()
-	if limit := h.getStreamLimit(); feed.streamCount >= limit {
-		return nil, newUnavailableError("this store has %d open streams, the limit is %d", feed.streamCount, limit)
-	}
 	feed.streamCount++
 	if feed.streamCount == 1 {
 		var ctx context.Context
@@ -77,10 +72,8 @@ func (h *Handler) subscribe() (*atomic.Pointer[feedState], error) {
 		feed.current.Store(&feedState{latest: h.backend.GetReportedLedger(), replaced: make(chan struct{})})
 		go h.runFeed(ctx, feed.current)
 	}
-	return feed.current, nil
+	return feed.current
 }
-
-func computeStreamLimit() int { return endpoint.GetConnectionLimit() * 3 / 4 }
 
 func (h *Handler) unsubscribe() {
 	feed := &h.feed

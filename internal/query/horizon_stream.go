@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/query/horizon"
 	"ledgersync/internal/stellar/chain"
 )
@@ -57,10 +58,12 @@ type eventStream struct {
 
 // serveEvents has written nothing if it returns an error.
 func (h *Handler) serveEvents(output http.ResponseWriter, request *http.Request, source eventSource) error {
-	feed, err := h.subscribe()
+	end, err := endpoint.StartEventStream(request.Context())
 	if err != nil {
 		return err
 	}
+	defer end()
+	feed := h.subscribe()
 	defer h.unsubscribe()
 	events, err := source.open([]byte(openEvent), feed.Load())
 	if err != nil {

@@ -7,11 +7,15 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ledgersync/internal/query"
+	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/store/reader"
@@ -176,4 +180,31 @@ func TestStreamEndsWhenItsStoreLosesTheQuorum(t *testing.T) {
 	node.leaderReply.Store(reply)
 	node.raiseWatermark(201)
 	fromNow.requireIDs([]string{fmt.Sprint(201 << 32)})
+}
+
+// BenchmarkPaymentTo5000Streams measures the time from a ledger's watermark until the last of 5,000 clients, which
+// run in the same process, has read the first payment of that ledger.
+func BenchmarkPaymentTo5000Streams(b *testing.B) {
+	const start, streamCount = 20, 5000
+	source := generateChain(b, 127, 5000, scenario.LoadPoint{0, 300}, scenario.LoadPoint{1, 300})
+	node, payments := startFollowingNode(b, source, start), source.listClassicPayments(b, 127)
+	account := findBusiestRecipient(payments)
+	var slowest time.Duration
+	for sequence := chain.Sequence(start + 1); b.Loop(); sequence++ {
+		b.StopTimer()
+		var received sync.WaitGroup
+		expected := selectPaymentIDs(payments, account, sequence)[0]
+		for range streamCount {
+			stream := node.openStream("/accounts/" + account + "/payments?cursor=now&limit=1")
+			received.Go(func() { stream.requireIDs([]string{expected, ""}) })
+		}
+		id, _ := strconv.ParseInt(expected, 10, 64)
+		sequence = chain.Sequence(id >> 32)
+		b.StartTimer()
+		raisedAt := time.Now()
+		node.raiseWatermark(sequence)
+		received.Wait()
+		slowest = max(slowest, time.Since(raisedAt))
+	}
+	b.ReportMetric(float64(slowest.Milliseconds()), "max-ms")
 }

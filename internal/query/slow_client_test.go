@@ -89,6 +89,8 @@ func TestSlowClientGetsTheSameReplyAndHoldsNoGrant(t *testing.T) {
 		{account + "/statement?limit=10000", ""},
 		{account + "/statement?format=csv", ""},
 		{"/v1/balances", `{"accounts":["` + strings.Repeat(listAccountsByActivity()[0]+`","`, 5000) + listAccountsByActivity()[1] + `"]}`},
+		{"/horizon/payments?limit=200&order=desc&join=transactions", ""},
+		{"/horizon/accounts/" + listAccountsByActivity()[0] + "/transactions?limit=200", ""},
 		{"/rpc", ledgers},
 		{"/rpc", formatCall("getLedgers", `"pagination":{"limit":20},"xdrFormat":"json"`)},
 		{"/rpc", formatCall("getTransactions", `"pagination":{"limit":200},"xdrFormat":"json"`)},

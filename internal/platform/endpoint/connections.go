@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	maxConnections = 16384
 	// memoryPerConnectionBytes keeps the pages of slow clients, with their unsent bytes, within half of the memory.
 	memoryPerConnectionBytes = 1 << 20
+	// memoryPerStreamBytes does the same for a stream of events, which keeps one page.
+	memoryPerStreamBytes = 512 << 10
 	// minIdleTime protects a new connection whose request has not been read yet.
 	minIdleTime = 250 * time.Millisecond
 	// maxUnsentBytes bounds what the kernel holds for a client that reads slowly. It does not limit the data in flight.
@@ -32,20 +35,50 @@ type limitedListener struct {
 	net.Listener
 	ctx          context.Context
 	slots        chan struct{}
+	streamSlots  chan struct{} // see StartEventStream
 	writeTimeout time.Duration
 
 	mutex sync.Mutex
 	idle  list.List // of *connection, longest idle first
 }
 
-// GetConnectionLimit returns the number of connections that one port keeps open.
-func GetConnectionLimit() int {
-	return int(min(int64(machine.GetDescriptorLimit())/4, machine.GetMemoryBytes()/memoryPerConnectionBytes, maxConnections))
+func newLimitedListener(ctx context.Context, listener net.Listener) *limitedListener {
+	descriptorCount, memoryBytes := int64(machine.GetDescriptorLimit()), machine.GetMemoryBytes()
+	return &limitedListener{
+		Listener: listener, ctx: ctx, writeTimeout: defaultWriteTimeout,
+		slots:       make(chan struct{}, min(descriptorCount/4, memoryBytes/memoryPerConnectionBytes, maxConnections)),
+		streamSlots: make(chan struct{}, min(descriptorCount/3, memoryBytes/memoryPerStreamBytes, maxConnections)),
+	}
 }
 
-func newLimitedListener(ctx context.Context, listener net.Listener) *limitedListener {
-	slotCount := GetConnectionLimit()
-	return &limitedListener{Listener: listener, ctx: ctx, writeTimeout: defaultWriteTimeout, slots: make(chan struct{}, slotCount)}
+// StartEventStream counts the connection of the request with ctx as a stream that mostly waits, until the caller calls end.
+// Such streams have their own limit, so they never exclude queries and probes.
+func StartEventStream(ctx context.Context) (end func(), err error) {
+	c, isLimited := ctx.Value(connectionKey{}).(*connection)
+	if !isLimited {
+		return func() {}, nil
+	}
+	if !c.tryMove(c.listener.streamSlots) {
+		return nil, fmt.Errorf("this port has its limit of %d open streams", cap(c.listener.streamSlots))
+	}
+	return func() { c.tryMove(c.listener.slots) }, nil
+}
+
+// tryMove reports whether the connection now holds one of slots, instead of its previous slot.
+func (c *connection) tryMove(slots chan struct{}) bool {
+	c.listener.mutex.Lock()
+	defer c.listener.mutex.Unlock()
+	if c.isEnded || c.slots == slots {
+		return true
+	}
+	select {
+	case slots <- struct{}{}:
+		<-c.slots
+		c.slots = slots
+		return true
+	default:
+		return false
+	}
 }
 
 // connection is an accepted TCP connection.
@@ -63,6 +96,7 @@ type connection struct {
 	idleElement *list.Element
 	idleSince   time.Time
 	isEnded     bool
+	slots       chan struct{} // those of the listener in which it holds one
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -81,7 +115,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		})
 	}
-	return &connection{TCPConn: socket, listener: l}, nil
+	return &connection{TCPConn: socket, listener: l, slots: l.slots}, nil
 }
 
 // acquireSlot reports false if the listener's context ends first.
@@ -145,6 +179,6 @@ func (c *connection) closeSocket() {
 		defer c.listener.mutex.Unlock()
 		c.isEnded = true
 		c.setIdle(false)
-		<-c.listener.slots
+		<-c.slots
 	})
 }

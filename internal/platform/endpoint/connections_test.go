@@ -40,3 +40,33 @@ func TestIdleConnectionsAreReplacedAtTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestEventStreamsHaveTheirOwnLimit(t *testing.T) {
+	listener, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	limited := newLimitedListener(t.Context(), listener)
+	limited.slots, limited.streamSlots = make(chan struct{}, 1), make(chan struct{}, 2)
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		end, err := StartEventStream(request.Context())
+		if err != nil {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		defer end()
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	})
+	go func() { _ = serveLimited(t.Context(), limited, nil, handler) }()
+	for index, expected := range []int{http.StatusOK, http.StatusOK, http.StatusServiceUnavailable} {
+		response, err := http.Get("http://" + listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if response.StatusCode != expected {
+			t.Errorf("stream %d: expected status %d, actual %d", index, expected, response.StatusCode)
+		}
+	}
+}
