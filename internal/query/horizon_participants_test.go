@@ -17,7 +17,7 @@ import (
 	"ledgersync/internal/stellar/ledgerview"
 )
 
-var accountPattern = regexp.MustCompile(`G[A-D][A-Z2-7]{54}`)
+var accountPattern = regexp.MustCompile(`\bG[A-D][A-Z2-7]{54}\b`)
 
 // A stream takes a new ledger's records from the whole ledger, and a page takes them through the index from parts of ledgers.
 // A monitor switches between the two, so they must agree.
@@ -37,7 +37,8 @@ func TestPagesOfAccountsEqualTheirStreamsUpToProtocol30(t *testing.T) {
 		}
 		transactions, err := ledgerview.GetTransactions(stored, source.NetworkID)
 		requireNoError(t, err)
-		content := horizon.LedgerContent{Sequence: stored.Sequence, CloseTime: source.getCloseTime(t, stored.Sequence), Transactions: transactions}
+		closeTime := source.getCloseTime(t, stored.Sequence)
+		content := horizon.LedgerContent{Sequence: stored.Sequence, CloseTime: closeTime, Transactions: transactions}
 		ledgers = append(ledgers, horizon.NewLedger(content, source.NetworkID))
 		requireNoError(t, ledgers[index].IndexAccounts())
 	}
@@ -53,14 +54,14 @@ func TestPagesOfAccountsEqualTheirStreamsUpToProtocol30(t *testing.T) {
 	if typeCounts["invoke_host_function"] < 100 {
 		t.Fatalf("expected at least 100 contract calls, actual %v", typeCounts)
 	}
-	paths := map[horizon.Collection]string{horizon.Transactions: "transactions", horizon.Operations: "operations", horizon.Payments: "payments"}
+	paths := map[horizon.Collection]string{
+		horizon.Transactions: "transactions", horizon.Operations: "operations", horizon.Payments: "payments",
+	}
 	for addressIndex, address := range slices.Sorted(maps.Keys(addresses)) {
 		key, err := strkey.Decode(strkey.VersionByteAccountID, address)
+		requireNoError(t, err)
 		for collection, path := range paths {
 			selection := horizon.NewSelection(collection)
-			if err != nil { // The pattern has matched a part of another text.
-				break
-			}
 			selection.Account, selection.IncludesFailed = (*[32]byte)(key), addressIndex%2 == 0
 			var expected []json.RawMessage
 			for _, ledger := range ledgers {

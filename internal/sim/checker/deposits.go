@@ -113,7 +113,8 @@ func (r *Recorder) monitorTip(ctx context.Context) {
 
 // isClassicPayment reports whether operation is a payment in Horizon's sense, from or to account unless that is empty.
 func isClassicPayment(envelope *xdr.TransactionEnvelope, operation *xdr.Operation, account string) bool {
-	source, destination := envelope.SourceAccount(), xdr.MuxedAccount{}
+	var destination xdr.MuxedAccount
+	source := envelope.SourceAccount()
 	if operation.SourceAccount != nil {
 		source = *operation.SourceAccount
 	}
