@@ -41,3 +41,29 @@ func TestMirrorSpansTheShardsOfAnArchive(t *testing.T) {
 	startCommand(t, "sync", "--data", t.TempDir(), "--mirror", peerURLs[1], "--network", networkURL, "--trusted-hashes", generator.GetTrustedHashesPath(directories[2]),
 		"--workers", "2", "--listen", "127.0.0.1:0", "--exit-when-synced").requireExit(t, 0)
 }
+
+func TestNodeSyncsAContractChainThatOneProcessClosedForItsShards(t *testing.T) {
+	t.Parallel()
+	const shardCount = 2
+	scenarioPath := writeTestFile(t, "scenario.json",
+		`{"chain": {"ledgers": 383, "mix": "public", "contract_fraction": 0.35, "load": [[0, 3]], "upgrades": [[0, 19], [0.4, 20], [0.7, 25]]}}`)
+	generate := []string{"sim", "generate", "--scenario", scenarioPath, "--output"}
+	addresses := listFreeAddresses(t, 2*shardCount)
+	formatURLs := func(addresses []string) string { return "http://" + strings.Join(addresses, ",http://") }
+	closer := startCommand(t, append(generate, t.TempDir(), "--peer", formatURLs(addresses[:shardCount]))...)
+	directories := []string{t.TempDir(), t.TempDir()}
+	first := startCommand(t, append(generate, directories[0], "--shard", "0/2", "--listen", addresses[0])...)
+	startCommand(t, append(generate, directories[1], "--shard", "1/2", "--listen", addresses[1])...).requireExit(t, 0)
+	first.requireExit(t, 0)
+	closer.requireExit(t, 0)
+	for index, directory := range directories {
+		startSimServer(t, "sim", "mirror", "--data", directory, "--listen", addresses[shardCount+index], "--peer", formatURLs(addresses[shardCount:]))
+	}
+	mirrorURL := "http://" + addresses[shardCount]
+	startCommand(t, "sync", "--data", t.TempDir(), "--mirror", mirrorURL, "--meta-source", mirrorURL+"/lake", "--workers", "2",
+		"--trusted-hashes", generator.GetTrustedHashesPath(directories[1]), "--listen", "127.0.0.1:0", "--exit-when-synced").requireExit(t, 0)
+
+	startCommand(t, append(generate, t.TempDir(), "--listen", "127.0.0.1:0")...).requireExit(t, 2, "needs --shard")
+	startCommand(t, append(generate, t.TempDir(), "--peer", mirrorURL, "--shard", "0/2")...).requireExit(t, 2, "--peer excludes --shard")
+	startCommand(t, append(generate, t.TempDir(), "--peer", addresses[0])...).requireExit(t, 2, "expected http://HOST:PORT")
+}

@@ -29,8 +29,9 @@ type lake struct {
 	config sep54.Config
 }
 
-// openLake returns nil if directory is empty. The objects below LakePrefix in the archive's overlays take precedence.
-func openLake(directory string, overlays []string) (*lake, error) {
+// openLake returns nil if directory is empty. The objects below LakePrefix in the overlays of archiveFiles take
+// precedence, and its upstream supplies those that no directory has.
+func openLake(directory string, archiveFiles *fileSource) (*lake, error) {
 	if directory == "" {
 		return nil, nil
 	}
@@ -40,10 +41,14 @@ func openLake(directory string, overlays []string) (*lake, error) {
 	}
 	config, err := sep54.ParseConfig(data)
 	var directories []string
-	for _, overlay := range overlays {
+	for _, overlay := range archiveFiles.directories[:len(archiveFiles.directories)-1] {
 		directories = append(directories, filepath.Join(overlay, LakePrefix))
 	}
-	return &lake{fileSource{directories: append(directories, directory)}, config}, err
+	opened := &lake{fileSource{directories: append(directories, directory), client: archiveFiles.client}, config}
+	if archiveFiles.upstreamURL != "" {
+		opened.files.upstreamURL = archiveFiles.upstreamURL + "/" + strings.TrimSuffix(LakePrefix, "/")
+	}
+	return opened, err
 }
 
 // parsePath returns the first ledger of the object at a path below LakePrefix, or 0 if it names none.
@@ -66,7 +71,7 @@ func (s *Server) openLakeFile(reply *response) (*content, error) {
 		reply.recordFault(CounterLag)
 		return nil, fs.ErrNotExist
 	}
-	return s.lake.files.openLocal(strings.TrimPrefix(reply.path, LakePrefix))
+	return s.lake.files.open(reply.ctx, strings.TrimPrefix(reply.path, LakePrefix))
 }
 
 // mutateObject returns the content that fault gives to the object at path.

@@ -113,7 +113,7 @@ func New(options Options) (*Server, error) {
 		}
 		options.NoGoodCopy = append(slices.Clip(options.NoGoodCopy), path)
 	}
-	lake, err := openLake(options.LakeDirectory, options.Directories[:len(options.Directories)-1])
+	lake, err := openLake(options.LakeDirectory, files)
 	if err != nil {
 		return nil, err
 	}

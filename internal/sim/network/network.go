@@ -17,6 +17,7 @@ import (
 	"github.com/creachadair/jrpc2/jhttp"
 
 	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -44,7 +45,8 @@ type Options struct {
 	PublishDirectory string
 	// RetentionLedgers is the number of ledgers that getLedgers serves; 0 selects the default.
 	RetentionLedgers int
-	// PublishLedger, unless it is nil, receives each ledger that closes after Open.
+	// PublishLedger, unless it is nil, receives each ledger that closes after Open. By default a chain
+	// that reaches protocol 20 continues its contract lake in PublishDirectory, and serves it under /archive/lake/.
 	PublishLedger func(*chain.Ledger) error
 }
 
@@ -106,7 +108,12 @@ func Open(ctx context.Context, options Options) (*Network, error) {
 		tip = max(tip, published)
 	}
 	network := &Network{options: options, manifest: manifest}
-	if network.archive, err = mirrorserver.New(mirrorserver.Options{Directories: directories}); err != nil {
+	archiveOptions := mirrorserver.Options{Directories: directories}
+	if manifest.Chain.NeedsMeta() && options.PublishLedger == nil {
+		archiveOptions.LakeDirectory = generator.GetContractLakeDirectory(options.Directory)
+		network.options.PublishLedger = network.publishLakeObject
+	}
+	if network.archive, err = mirrorserver.New(archiveOptions); err != nil {
 		return nil, err
 	}
 	if options.ArchiveURL != "" {
@@ -204,6 +211,11 @@ func (n *Network) closeLedger(ctx context.Context, shouldPublish bool) error {
 		return err
 	}
 	return generator.WriteRootState(n.options.PublishDirectory, ledger.Snapshot.State)
+}
+
+func (n *Network) publishLakeObject(ledger *chain.Ledger) error {
+	config := generator.GetContractLakeConfig(n.manifest.Passphrase)
+	return lake.WriteBatch(filepath.Join(n.options.PublishDirectory, generator.LakePrefix), config, ledger.Sequence, [][]byte{ledger.Meta})
 }
 
 // appendBounded appends element and keeps the last maxCount elements.

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -17,9 +18,11 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/sep54"
 )
 
 func startNetwork(t *testing.T, options Options) (*Network, string) {
@@ -143,5 +146,33 @@ func TestRunClosesLedgersUntilCanceled(t *testing.T) {
 	}
 	if actual, err := readPublishedCheckpoint(generated.ArchiveDirectory, generated.Manifest.Passphrase); err != nil || actual < 127 {
 		t.Errorf("root state: expected at least ledger 127, actual %d, error %v", actual, err)
+	}
+}
+
+func TestMirrorServesTheLakeObjectsOfLiveLedgers(t *testing.T) {
+	generated := generatortest.GenerateFrom(t, generatortest.NewContractParameters(100, 3))
+	network, url := startNetwork(t, Options{Directory: generated.Directory, PublishDirectory: t.TempDir()})
+	mirror, err := mirrorserver.New(mirrorserver.Options{
+		Directories: []string{generated.ArchiveDirectory}, LakeDirectory: generated.LakeDirectory, UpstreamURL: url + "/archive",
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mirror.Close()
+	config := generator.GetContractLakeConfig(generated.Manifest.Passphrase)
+	getObject := func() *httptest.ResponseRecorder {
+		reply := httptest.NewRecorder()
+		mirror.ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/lake/"+config.GetPath(101), nil))
+		return reply
+	}
+	if actual := getObject().Code; actual != http.StatusNotFound {
+		t.Errorf("status of ledger 101 before it closes: expected 404, actual %d", actual)
+	}
+	if err := network.CloseLedger(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	records, err := sep54.DecodeBatch(getObject().Body, config.GetBatchRange(101))
+	if window := network.getWindow(); err != nil || !bytes.Equal(records[0], window[len(window)-1].Meta) {
+		t.Errorf("the object of ledger 101 differs from its meta, error %v", err)
 	}
 }
