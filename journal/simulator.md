@@ -9,7 +9,7 @@ fault histories before it could land. All figures below are measured, on a share
 
 | Question | Options | Choice |
 |---|---|---|
-| How repeatable? | A single-threaded rewrite with exact replay; or the real roles in a `testing/synctest` bubble | The bubble. Go randomizes `select` and map order, so a seed fixes only the faults, and `-repeat` runs it again |
+| How repeatable? | A single-threaded rewrite with exact replay; or the real roles in a `testing/synctest` bubble | The bubble. Go randomizes `select` and map order, so a seed at first fixed only the faults. [An overlay of the runtime](replayable-runs.md) later made it fix the whole run |
 | Which scenarios and checks? | New ones; or a second back end of the runner | The back end. Every scenario file runs on both, and a new check applies to both |
 | One process for all runs, or for each? | One saves 14 ms of start-up a run | For each. Pooled zstd decoders hold channels, which are fatal in a second bubble. A panic or a hang then fails one run, and no run needs a clean shutdown |
 | How does a client find the network? | A dialer in every options struct; or in the context | Cluster clients take it from their credentials, and outside clients from the context. The default resolver fails in a run, which exposed the S3 client and the checker's RPC client |
