@@ -17,7 +17,7 @@ Only the last was built. The verdicts on the others come from reading the runtim
 | No sysmon, and collections at fixed points | Every goroutine of the runtime that wakes still moves the others in the run queue |
 | **A run queue of the bubble's own** | Chosen. One goroutine of the bubble, the holder, is visible to the scheduler. It stays the holder until it blocks, yields or ends, so preemption, system calls, the collector and the hang detector may do what they like |
 
-The changes are about 35 checked substitutions and four added files, applied with `go test -overlay` to the simulator's children only. The go command refuses an overlay inside the module cache, where it keeps a
+The changes are about 40 checked substitutions and four added files, applied with `go test -overlay` to the simulator's children only. The go command refuses an overlay inside the module cache, where it keeps a
 downloaded toolchain, so the build sees `GOROOT` through a symbolic link. The price is a second compilation of all dependencies: about 170 core-seconds, once.
 
 The next holder is drawn uniformly from the runnable goroutines. That explores more orders than Go's queue, which is first in, first out with one slot of priority. What is lost is preemption in the middle
@@ -27,7 +27,7 @@ of a computation, which one thread had at most every 10 ms. The race step builds
 
 | Source | Treatment |
 |---|---|
-| Addresses in map keys, such as the children of a context | They depend on the timing of collections. Keys are hashed without them, so such keys collide, and a table may grow to 32,768 slots instead of splitting. A serial number for each key would have had to keep every key alive |
+| Addresses in map keys, such as the children of a context | They depend on the timing of collections. Keys are hashed without them, so such keys collide, and a table may grow to 8,192 slots instead of splitting. The first guess, 32,768, overflowed a 16-bit product in any large map, which a test of the consensus under the overlay showed. A serial number for each key would have had to keep every key alive |
 | The lock order of a `select` | **Missed at first.** A `select` starts the timers of its channels in the order of their addresses, and each start draws a tie-breaker. The package's own test found it. Channels now sort by a serial number |
 | Pools, weak pointers, finalizers and cleanups | A collection has no effect on them |
 | Starvation mode of `sync.Mutex` | Its clock is constant |

@@ -48,15 +48,15 @@ var patches = []patch{
 	prepend("runtime/chan.go", "\tc.elemsize = uint16(elem.Size_)", "replay.channelCount++; c.serial = replay.channelCount"),
 	follow("runtime/select.go", "func (c *hchan) sortkey() uintptr {", "return c.serial"),
 
-	// Addresses in map keys. Colliding keys must fit into one table, since no split separates them.
+	// Addresses in map keys. Colliding keys must fit into one table, since no split separates them. A larger one overflows a uint16.
 	{"internal/runtime/maps/map.go", "typ.Hasher(", "hashKey(typ, ", 5},
 	{"internal/runtime/maps/runtime.go", "typ.Hasher(", "hashKey(typ, ", 3},
 	{"internal/runtime/maps/runtime_fast32.go", "typ.Hasher(", "hashKey(typ, ", 4},
 	{"internal/runtime/maps/runtime_fast64.go", "typ.Hasher(", "hashKey(typ, ", 4},
 	{"internal/runtime/maps/table.go", "typ.Hasher(", "hashKey(typ, ", 4},
-	{"internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 32768", 1},
+	{"internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 8192", 1},
 	follow("internal/runtime/maps/table.go", "func (t *table) split(typ *abi.MapType, m *Map) {",
-		`if t.localDepth > 12 { fatal("a map has more than 28,000 keys that differ only in addresses") }`),
+		`if t.localDepth > 12 { fatal("a map has more than 7,000 keys that differ only in addresses") }`),
 
 	// The effects of a collection: empty pools, finalizers, cleanups and weak pointers.
 	follow("sync/pool.go", "func poolCleanup() {", "return"),

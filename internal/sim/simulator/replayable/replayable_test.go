@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -78,6 +79,7 @@ func hashEvents() []byte {
 		})
 	}
 	time.Sleep(time.Minute)
+	record(listKeysOfLargeMap())
 	cancel()
 	group.Wait()
 	return digest.Sum(nil)
@@ -103,6 +105,15 @@ func listKeysInMapOrder() (order []int) {
 		order = append(order, index)
 	}
 	return order
+}
+
+// listKeysOfLargeMap uses a map whose table must split.
+func listKeysOfLargeMap() []string {
+	set := map[string]bool{}
+	for index := range 100_000 {
+		set[fmt.Sprint(index)] = true
+	}
+	return slices.Collect(maps.Keys(set))
 }
 
 func describeFile() string {
