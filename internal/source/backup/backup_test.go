@@ -187,7 +187,8 @@ func TestBackupRestoresAnObjectThatAKilledRunHasAdded(t *testing.T) {
 	deletePrefixes(store.objects, clonesource.ManifestKey, "versions")
 	requireBackup(t, node, store)
 	store.objects[clonesource.GetSegmentKey(ledgers)] = complete[clonesource.GetSegmentKey(ledgers)]
-	if len(deletePrefixes(store.objects, clonesource.ObjectDirectory+"/0000000255")) == len(complete) {
+	fileCount := len(store.objects)
+	if len(deletePrefixes(store.objects, clonesource.ObjectDirectory+"/0000000255")) == fileCount {
 		t.Fatal("the backup has no object")
 	}
 	requireBackup(t, node, store)

@@ -208,16 +208,20 @@ func VisitLedgerMeta(meta []byte, visitor MetaVisitor) error {
 
 // VisitMeta is VisitLedgerMeta for the part of one transaction, which may have no meta.
 func (t *Transaction) VisitMeta(visitor MetaVisitor) error {
-	walker := metaWalker{MetaVisitor: visitor, change: Change{TransactionIndex: t.Index}}
+	return (&metaWalker{MetaVisitor: visitor}).tryWalkParts(t)
+}
+
+func (w *metaWalker) tryWalkParts(t *Transaction) error {
+	w.change = Change{TransactionIndex: t.Index}
 	err := xdrcursor.Try(func() {
-		if walker.Cursor = t.FeeChanges; t.FeeChanges != nil {
-			walker.walkChanges(StageFee)
+		if w.Cursor = t.FeeChanges; t.FeeChanges != nil {
+			w.walkChanges(StageFee)
 		}
-		if walker.Cursor = t.Meta; t.Meta != nil {
-			walker.walkTransactionMeta()
+		if w.Cursor = t.Meta; t.Meta != nil {
+			w.walkTransactionMeta()
 		}
-		if walker.Cursor = t.RefundChanges; t.RefundChanges != nil {
-			walker.walkChanges(StageRefund)
+		if w.Cursor = t.RefundChanges; t.RefundChanges != nil {
+			w.walkChanges(StageRefund)
 		}
 	})
 	if err != nil {

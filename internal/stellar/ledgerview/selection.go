@@ -37,7 +37,7 @@ func (s MetaScope) Covers(isContractTransaction bool) bool {
 
 // Matches reports whether s selects transaction, which has meta only if s.MetaScope covers it.
 func (s *Selection) Matches(transaction *Transaction) bool {
-	if slices.Contains(s.Indexes, transaction.Index) || (!s.Hash.IsZero() && transaction.HasHash(s.Hash)) {
+	if slices.Contains(s.Indexes, transaction.Index) || (transaction.HasHash(s.Hash) && !s.Hash.IsZero()) {
 		return true
 	}
 	return s.Account != nil && (bytes.Contains(transaction.Result, s.Account[:]) || transaction.MayAffectAccount(*s.Account))
@@ -45,7 +45,11 @@ func (s *Selection) Matches(transaction *Transaction) bool {
 
 // Filter returns the selected elements of transactions, which GetTransactions has returned.
 func (s *Selection) Filter(transactions []Transaction) (selected []Transaction) {
-	for _, transaction := range transactions {
+	for index := range transactions {
+		if !s.Matches(&transactions[index]) {
+			continue
+		}
+		transaction := transactions[index]
 		if !s.MetaScope.Covers(transaction.IsContractTransaction) {
 			transaction.FeeChanges, transaction.Meta, transaction.RefundChanges = nil, nil, nil
 		}

@@ -79,3 +79,18 @@ func GetFinalEntriesOfAccounts(ledger *chain.Ledger, accounts [][32]byte, matche
 	}
 	return entries, nil
 }
+
+// GetFinalEntriesOfTransactions is GetFinalEntries for some transactions of a ledger, in apply order.
+// sequentialCount is the number of the ledger's transactions that precede its parallel phase.
+func GetFinalEntriesOfTransactions(transactions []Transaction, sequentialCount int, matches func(key []byte) bool) (
+	map[string][]byte, error,
+) {
+	walker := &metaWalker{sequentialCount: sequentialCount}
+	entries := walker.collectFinalEntries(matches)
+	for index := range transactions {
+		if err := walker.tryWalkParts(&transactions[index]); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}

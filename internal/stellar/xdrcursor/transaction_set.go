@@ -16,6 +16,15 @@ type TransactionSet struct {
 
 // ReadTransactionSet reads a set of either kind. visit, which may be nil, receives the envelopes in stored order.
 func (c *Cursor) ReadTransactionSet(isGeneralized bool, visit func(envelope []byte)) TransactionSet {
+	return c.WalkTransactionSet(isGeneralized, func() {
+		if envelope := ReadValue[xdr.TransactionEnvelopeView](c); visit != nil {
+			visit(envelope)
+		}
+	})
+}
+
+// WalkTransactionSet is ReadTransactionSet for a caller that reads each envelope from c itself.
+func (c *Cursor) WalkTransactionSet(isGeneralized bool, readEnvelope func()) TransactionSet {
 	start, set := *c, TransactionSet{IsGeneralized: isGeneralized}
 	if isGeneralized && c.ReadUint32() != 1 {
 		Reject("GeneralizedTransactionSet version is not 1")
@@ -23,24 +32,24 @@ func (c *Cursor) ReadTransactionSet(isGeneralized bool, visit func(envelope []by
 	ReadValue[xdr.HashView](c) // previousLedgerHash
 	if isGeneralized {
 		for phaseIndex := range c.ReadUint32() {
-			c.readPhase(&set, visit)
+			c.readPhase(&set, readEnvelope)
 			if phaseIndex == 0 {
 				set.ClassicCount = set.SequentialCount
 			}
 		}
 	} else {
-		set.SequentialCount = c.readEnvelopes(visit)
+		set.SequentialCount = c.readEnvelopes(readEnvelope)
 	}
 	set.XDR = c.GetConsumed(start)
 	return set
 }
 
-func (c *Cursor) readPhase(set *TransactionSet, visit func(envelope []byte)) {
+func (c *Cursor) readPhase(set *TransactionSet, readEnvelope func()) {
 	if c.ReadAtMost(1, "TransactionPhase version") == 0 {
 		for range c.ReadUint32() { // components
 			c.ReadAtMost(0, "TxSetComponent type")
 			c.skipBaseFee()
-			set.SequentialCount += c.readEnvelopes(visit)
+			set.SequentialCount += c.readEnvelopes(readEnvelope)
 		}
 		return
 	}
@@ -48,7 +57,7 @@ func (c *Cursor) readPhase(set *TransactionSet, visit func(envelope []byte)) {
 	c.skipBaseFee()
 	for range c.ReadUint32() { // stages
 		for range c.ReadUint32() { // clusters
-			set.ParallelCount += c.readEnvelopes(visit)
+			set.ParallelCount += c.readEnvelopes(readEnvelope)
 		}
 	}
 }
@@ -59,12 +68,10 @@ func (c *Cursor) skipBaseFee() {
 	}
 }
 
-func (c *Cursor) readEnvelopes(visit func(envelope []byte)) int {
+func (c *Cursor) readEnvelopes(readEnvelope func()) int {
 	count := c.ReadUint32()
 	for range count {
-		if envelope := ReadValue[xdr.TransactionEnvelopeView](c); visit != nil {
-			visit(envelope)
-		}
+		readEnvelope()
 	}
 	return int(count)
 }

@@ -13,9 +13,10 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/ledgercodec"
 )
 
-// A ledger block is one compressed block of consecutive ledger records:
+// A ledger block is a structured one of package ledgercodec, or plain. A plain block is one compressed block of consecutive ledger records:
 //
 //	record = flags u32, sizes of header, transactions, results and meta 4×u32,
 //	         [header, transactions], results, meta
@@ -36,13 +37,57 @@ type blockEncoder struct{ plain, compressed []byte }
 
 var encoderPool = sync.Pool{New: func() any { return new(blockEncoder) }}
 
-// writeBlock compresses ledgers and sets recordOffset in their rows.
-func writeBlock(output io.Writer, ledgers []chain.Ledger, rows []ledgerRow) error {
+// blockCutter divides ledgers into blocks, whatever the batches in which they come.
+type blockCutter struct {
+	// These describe the open block.
+	ledgerCount, sizeBytes int
+	isStructured           bool
+}
+
+func fitsStructuredBlock(ledger *chain.Ledger) bool {
+	return ledger.Meta != nil && len(ledger.Meta) <= ledgercodec.MaxMetaBytes
+}
+
+// accepts reports whether ledger may follow those of the open block.
+func (c *blockCutter) accepts(ledger *chain.Ledger) bool {
+	return c.ledgerCount == 0 || c.isStructured == fitsStructuredBlock(ledger)
+}
+
+// addLedger reports whether ledger ends the open block.
+func (c *blockCutter) addLedger(ledger *chain.Ledger) (isComplete bool) {
+	c.isStructured = fitsStructuredBlock(ledger)
+	c.ledgerCount++
+	c.sizeBytes += len(ledger.Results) + max(len(ledger.Meta), len(ledger.Header)+len(ledger.Transactions))
+	return ledger.Sequence.IsCheckpoint() || c.sizeBytes >= targetStructuredBytes || (!c.isStructured && c.sizeBytes >= targetPlainBytes)
+}
+
+// writeBlock writes ledgers as one block, and sets position in their rows. What package ledgercodec does not support is stored plainly.
+func writeBlock(output io.Writer, networkID chain.Hash, ledgers []chain.Ledger, rows []ledgerRow) (err error) {
 	encoder := encoderPool.Get().(*blockEncoder)
 	defer encoderPool.Put(encoder)
+	if encoder.compressed, err = ledgercodec.AppendBlock(encoder.compressed[:0], networkID, ledgers); err != nil {
+		return encoder.writePlainBlock(output, ledgers, rows)
+	}
+	block, err := ledgercodec.OpenBlock(encoder.compressed, nil)
+	if err != nil {
+		return err
+	}
+	defer block.Release()
+	for i := range ledgers {
+		sizes, err := block.ReadSizes(ledgers[i].Sequence)
+		if err != nil {
+			return err
+		}
+		rows[i].position = flagStructured | uint32(sizes.PrefixBytes)
+	}
+	_, err = output.Write(encoder.compressed)
+	return err
+}
+
+func (encoder *blockEncoder) writePlainBlock(output io.Writer, ledgers []chain.Ledger, rows []ledgerRow) error {
 	encoder.plain = encoder.plain[:0]
 	for i := range ledgers {
-		rows[i].recordOffset = uint32(len(encoder.plain))
+		rows[i].position = uint32(len(encoder.plain))
 		encoder.plain = appendRecord(encoder.plain, &ledgers[i])
 	}
 	if len(encoder.plain) > maxBlockBytes {
@@ -153,13 +198,17 @@ func parseRecord(block []byte, offset uint32, sequence chain.Sequence, buffer *[
 	if reader.isTruncated || flags > flagInMeta {
 		return chain.Ledger{}, newCorruptionError("record of ledger %d has invalid flags or sizes %x", sequence, sizes)
 	}
-	ledger, err := archive.NewLedger(header)
+	return newLedger(sequence, &ledgercodec.Records{Header: header, Transactions: transactions, Results: results, Meta: meta})
+}
+
+func newLedger(sequence chain.Sequence, records *ledgercodec.Records) (chain.Ledger, error) {
+	ledger, err := archive.NewLedger(records.Header)
 	if err != nil {
 		return chain.Ledger{}, newCorruptionError("ledger %d: %w", sequence, err)
 	}
 	if ledger.Sequence != sequence {
 		return chain.Ledger{}, newCorruptionError("record of ledger %d holds ledger %d", sequence, ledger.Sequence)
 	}
-	ledger.Transactions, ledger.Results, ledger.Meta = transactions, results, meta
+	ledger.Transactions, ledger.Results, ledger.Meta = records.Transactions, records.Results, records.Meta
 	return ledger, nil
 }

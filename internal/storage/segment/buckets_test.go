@@ -88,7 +88,8 @@ func TestProvenanceIsStoredAndReplaceable(t *testing.T) {
 			t.Errorf("end of the copy of version %d: %d bytes kept, %d written, error %v", info.FormatVersion, keptBytes, end.Len(), err)
 		}
 		actual, _, err := segment.CopyValidated(io.Discard, &copied)
-		if err != nil || !actual.Receipt.Equal(&info.Receipt) || !reflect.DeepEqual(actual.Receipt.Provenance, cloned) || actual.FormatVersion != segment.FormatVersion {
+		if err != nil || !actual.Receipt.Equal(&info.Receipt) || !reflect.DeepEqual(actual.Receipt.Provenance, cloned) ||
+			actual.FormatVersion != max(info.FormatVersion, 2) {
 			t.Errorf("copy of version %d: %+v, error %v", info.FormatVersion, actual, err)
 		}
 	}

@@ -82,16 +82,12 @@ func (r *Reader) checkContent(c *contentChecker) error {
 	expected := &r.info.Receipt
 	c.reader, c.files, c.runningDigest = r, files, r.footer.PreviousDigest
 	c.receipt = chain.Receipt{Range: expected.Range, Start: expected.Start, End: expected.Start}
-	rows, err := r.readLedgerRows(expected.Range)
-	if err != nil {
-		return err
-	}
-	arena := arenaPool.Get().(*blockArena)
-	defer arena.release()
+	decoder := r.newDecoder()
+	defer decoder.release()
 	// Only an unfinished span refers to earlier ledgers.
-	loadBlock := func(part extent) ([]byte, error) { return arena.loadBlock(r, part, c.spans.open == nil) }
+	decoder.isChecking, decoder.mayReuseMemory = true, func() bool { return c.spans.open == nil }
 	var checkErr error
-	err = visitRows(expected.Range.First, rows, loadBlock, &arena.transactions, func(ledger chain.Ledger, summary Summary) bool {
+	err = decoder.visitLedgers(expected.Range, func(ledger chain.Ledger, summary Summary) bool {
 		if checkErr = c.checkLedger(&ledger, summary); checkErr != nil {
 			checkErr = newCorruptionError("ledger %d: %w", ledger.Sequence, checkErr)
 		} else if ledger.Sequence.IsCheckpoint() {

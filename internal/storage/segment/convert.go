@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,12 +10,13 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// Convert writes a segment of version 1 as a Writer writes its ledgers today, and
+// Convert writes a segment of an earlier version in the present one, and
 // returns the receipt, which the caller compares. createObject is that of WriterOptions.
 func (r *Reader) Convert(ctx context.Context, output io.Writer, createObject func(ObjectID) (io.Writer, error)) (chain.Receipt, error) {
 	receipt := &r.info.Receipt
-	if receipt.Range.First != receipt.Range.First.CheckpointRange().First { // A Writer needs the whole checkpoint.
-		return *receipt, r.CopyWithProvenance(output, r.info.Engine, receipt.Provenance)
+	// Only version 1 stores all buckets, which a Writer needs. It also needs the whole checkpoint.
+	if r.info.FormatVersion > 1 || receipt.Range.First != receipt.Range.First.CheckpointRange().First {
+		return *receipt, r.transcode(ctx, output)
 	}
 	rows, err := r.readFileRows()
 	if err != nil {
@@ -33,7 +35,7 @@ func (r *Reader) Convert(ctx context.Context, output io.Writer, createObject fun
 			batch.Snapshot, err = r.readSnapshot(ctx, rows, ledger.Sequence)
 		}
 		if err == nil && (batch.Snapshot != nil || ledger.Sequence == receipt.Range.Last) {
-			err, batch = writer.Append(batch), chain.Batch{}
+			err, batch = cmp.Or(ctx.Err(), writer.Append(batch)), chain.Batch{}
 		}
 		if err != nil {
 			return chain.Receipt{}, err

@@ -8,7 +8,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// CopyWithProvenance writes the segment in the present format version, for a node of engine
+// CopyWithProvenance writes the segment with its blocks as they are, for a node of engine
 // and with another provenance. If provenance ends before the segment does, so does the copy,
 // which keeps the bytes of the later ledgers but no reference to them. It decompresses only those ledgers.
 func (r *Reader) CopyWithProvenance(output io.Writer, engine string, provenance []chain.Provenance) error {
@@ -18,7 +18,7 @@ func (r *Reader) CopyWithProvenance(output io.Writer, engine string, provenance 
 // CopyEndWithProvenance is CopyWithProvenance without the first keptBytes, which equal those of the file of r. It does not verify those.
 func (r *Reader) CopyEndWithProvenance(output io.Writer, engine string, provenance []chain.Provenance) (keptBytes int64, _ error) {
 	var pageCount int64
-	if r.footer.Identity == newIdentity(r.footer.Identity.First) {
+	if r.footer.Identity.Version >= minVersionWithProvenance {
 		pageCount = r.footer.DataEnd / pagePayloadBytes
 	}
 	return pageCount * pageBytes, r.writeCopy(output, pageCount*pagePayloadBytes, engine, provenance)
@@ -33,7 +33,9 @@ func (r *Reader) writeCopy(output io.Writer, offset int64, engine string, proven
 	if err != nil {
 		return err
 	}
-	copied.Identity, copied.TableOffset, copied.Engine = newIdentity(copied.Identity.First), copied.DataEnd, [engineNameBytes]byte{}
+	// A copy keeps an earlier version, so that a store converts it.
+	copied.Identity.Version = max(copied.Identity.Version, minVersionWithProvenance)
+	copied.TableOffset, copied.Engine = copied.DataEnd, [engineNameBytes]byte{}
 	copy(copied.Engine[:], engine)
 	pages := newPageWriter(output, copied.Identity.First)
 	if pages.offset = offset; offset == 0 {

@@ -22,9 +22,9 @@ func (r *Reader) deriveLedgerBucket(row *fileRow) ([]byte, error) {
 
 // deriveLedgerContent is deriveLedgerBucket without compression.
 func (r *Reader) deriveLedgerContent(row *fileRow) ([]byte, error) {
-	arena := arenaPool.Get().(*blockArena)
-	defer arena.release()
-	content, err := deriveFromSpans(arena.readLedgers(r, row.getLedgers(), false))
+	decoder := r.newDecoder()
+	defer decoder.release()
+	content, err := deriveFromSpans(decoder.scanLedgers(row.getLedgers(), false))
 	if err != nil {
 		return nil, fmt.Errorf("derive bucket %s: %w", row.hash, err)
 	}

@@ -35,3 +35,10 @@ func SetMaxDeferredBytes(t *testing.T, limitBytes int64) {
 	maxDeferredBytes = limitBytes
 	t.Cleanup(func() { maxDeferredBytes = previous })
 }
+
+// SetTargetStructuredBytes changes the size of blocks until the end of a test that is not parallel.
+func SetTargetStructuredBytes(t *testing.T, sizeBytes int) {
+	previous := targetStructuredBytes
+	targetStructuredBytes = sizeBytes
+	t.Cleanup(func() { targetStructuredBytes = previous })
+}

@@ -107,10 +107,10 @@ func (r *Reader) OpenFileContext(ctx context.Context, file archive.File) (File, 
 func (r *Reader) deriveFile(ctx context.Context, file archive.File) ([]byte, error) {
 	var content bytes.Buffer
 	compressor := archive.NewCompressor(&content)
-	arena := arenaPool.Get().(*blockArena)
-	defer arena.release()
+	decoder := r.newDecoder()
+	defer decoder.release()
 	var err error
-	for ledger, readError := range arena.readLedgers(r, file.Checkpoint.CheckpointRange(), true) {
+	for ledger, readError := range decoder.scanLedgers(file.Checkpoint.CheckpointRange(), true) {
 		compressor.WriteRecord(archive.GetRecord(&ledger, file.Category))
 		if err = cmp.Or(readError, ctx.Err()); err != nil {
 			break

@@ -13,8 +13,9 @@ import (
 
 const (
 	// The limits of the provenance, which holds at most one element for each ledger.
-	maxProvenanceBytes     = 128 << 10
-	maxProvenanceJSONBytes = 8 << 20
+	maxProvenanceBytes       = 128 << 10
+	maxProvenanceJSONBytes   = 8 << 20
+	minVersionWithProvenance = 2
 	// version1EngineWithoutMeta is the engine of those segments of version 1 that have no meta.
 	version1EngineWithoutMeta = "none"
 )
@@ -57,7 +58,7 @@ func (f *footer) getProvenanceExtent() extent {
 }
 
 // parseFooter parses lastPage, the verified payload of the last page of a segment
-// with contentBytes of content. It leaves the provenance of version 2 to parseProvenance.
+// with contentBytes of content. It leaves the provenance of later versions to parseProvenance.
 func parseFooter(lastPage []byte, contentBytes int64) (parsed footer, info Info, err error) {
 	trailer := parseIdentity(lastPage[len(lastPage)-headerBytes:])
 	if err := trailer.validate(); err != nil {

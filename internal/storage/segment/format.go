@@ -18,14 +18,14 @@ import (
 
 const (
 	// FormatVersion is the version that this package writes. It reads every earlier one too.
-	FormatVersion = 2
+	FormatVersion = 3
 	// MaxLedgerCount is the largest number of ledgers in a segment. It keeps the
 	// receipt within the last page.
 	MaxLedgerCount = 4096
 
 	magic = "LSEG"
-	// targetBlockBytes ends a ledger block. Reading a ledger decompresses its block.
-	targetBlockBytes = 64 << 10
+	// targetPlainBytes ends a plain block. Reading a ledger decompresses all of it.
+	targetPlainBytes = 64 << 10
 	// maxBlockBytes bounds an uncompressed ledger block, far above real ledgers.
 	maxBlockBytes = 1 << 30
 
@@ -34,6 +34,10 @@ const (
 	ledgerRowBytes  = 56
 	fileRowBytes    = 56
 )
+
+// targetStructuredBytes is the size of the ledgers that ends a structured block. Larger blocks have fewer bytes, but reading a whole
+// ledger needs the block up to it. Only tests change it. See journal/ledger-codec.md.
+var targetStructuredBytes = 64 << 10
 
 var (
 	// ErrCorrupt reports a segment that is truncated, malformed or fails a checksum or hash.
@@ -97,6 +101,8 @@ func appendStruct(buffer []byte, value any) []byte {
 // extent is a range of the content.
 type extent struct{ offset, sizeBytes int64 }
 
+func (e extent) getEnd() int64 { return e.offset + e.sizeBytes }
+
 // Summary is the part of a ledger that is stored uncompressed.
 type Summary struct {
 	RunningDigest chain.Hash // see chain.ComputeRunningDigest
@@ -105,24 +111,37 @@ type Summary struct {
 
 // ledgerRow is a row of the ledger table.
 type ledgerRow struct {
-	block        extent
-	recordOffset uint32 // in the decompressed block
+	block extent
+	// position is the offset of the record in a decompressed plain block, or flagStructured and ledgercodec.Sizes.PrefixBytes.
+	position uint32
 	Summary
+}
+
+const flagStructured = 1 << 31
+
+func (r *ledgerRow) isStructured() bool { return r.position&flagStructured != 0 }
+
+// getNeededBytes returns the size of the start of the block that reading the ledger needs.
+func (r *ledgerRow) getNeededBytes() int64 {
+	if r.isStructured() {
+		return min(int64(r.position&^flagStructured), r.block.sizeBytes)
+	}
+	return r.block.sizeBytes
 }
 
 func (r *ledgerRow) appendTo(buffer []byte) []byte {
 	buffer = byteOrder.AppendUint64(buffer, uint64(r.block.offset))
 	buffer = byteOrder.AppendUint32(buffer, uint32(r.block.sizeBytes))
-	buffer = byteOrder.AppendUint32(buffer, r.recordOffset)
+	buffer = byteOrder.AppendUint32(buffer, r.position)
 	buffer = byteOrder.AppendUint64(buffer, uint64(r.CloseTime))
 	return append(buffer, r.RunningDigest[:]...)
 }
 
 func parseLedgerRow(row []byte) ledgerRow {
 	return ledgerRow{
-		block:        extent{offset: int64(byteOrder.Uint64(row)), sizeBytes: int64(byteOrder.Uint32(row[8:]))},
-		recordOffset: byteOrder.Uint32(row[12:]),
-		Summary:      Summary{CloseTime: int64(byteOrder.Uint64(row[16:])), RunningDigest: chain.Hash(row[24:])},
+		block:    extent{offset: int64(byteOrder.Uint64(row)), sizeBytes: int64(byteOrder.Uint32(row[8:]))},
+		position: byteOrder.Uint32(row[12:]),
+		Summary:  Summary{CloseTime: int64(byteOrder.Uint64(row[16:])), RunningDigest: chain.Hash(row[24:])},
 	}
 }
 

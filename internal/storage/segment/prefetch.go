@@ -18,21 +18,23 @@ func (r *Reader) PrefetchLedgers(ledgers chain.Range, storedBytes int64) {
 	}
 	// Blocks are adjacent, except that the files of a checkpoint follow its last block.
 	var runs []extent
-	var previous extent
 	for offset := 0; offset < len(rows) && storedBytes > 0; offset += ledgerRowBytes {
-		block := parseLedgerRow(rows[offset:]).block
-		switch {
-		case block == previous:
-			continue
-		case len(runs) > 0 && block.offset == previous.offset+previous.sizeBytes:
-			runs[len(runs)-1].sizeBytes += block.sizeBytes
-		default:
-			runs = append(runs, block)
+		row := parseLedgerRow(rows[offset:])
+		if len(runs) == 0 || row.block.offset < runs[len(runs)-1].offset || row.block.offset > runs[len(runs)-1].getEnd() {
+			runs = append(runs, extent{offset: row.block.offset})
 		}
-		previous, storedBytes = block, storedBytes-block.sizeBytes
+		run := &runs[len(runs)-1]
+		addedBytes := max(row.block.offset+row.getNeededBytes()-run.getEnd(), 0)
+		if run.sizeBytes += addedBytes; offset > 0 || !row.isStructured() { // The start of a structured block is mostly earlier ledgers.
+			storedBytes -= addedBytes
+		}
 	}
 	for _, run := range runs {
-		firstPage, lastPage := run.offset/pagePayloadBytes, (run.offset+run.sizeBytes-1)/pagePayloadBytes
-		vfs.Prefetch(r.pages.file, firstPage*pageBytes, (lastPage-firstPage+1)*pageBytes)
+		r.prefetchExtent(run)
 	}
+}
+
+func (r *Reader) prefetchExtent(part extent) {
+	firstPage, lastPage := part.offset/pagePayloadBytes, (part.getEnd()-1)/pagePayloadBytes
+	vfs.Prefetch(r.pages.file, firstPage*pageBytes, (lastPage-firstPage+1)*pageBytes)
 }

@@ -2,11 +2,9 @@ package segment
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 	"sort"
 
 	"ledgersync/internal/stellar/chain"
@@ -115,7 +113,7 @@ func (r *Reader) FindLedgerByTime(unixSeconds int64) (chain.Sequence, error) {
 	return ledgers.First + chain.Sequence(count-1), nil
 }
 
-// ReadLedger returns one ledger. Its byte slices keep its whole block alive:
+// ReadLedger returns one ledger. Its byte slices may keep a plain block alive:
 // 64 KiB, or more if the ledger is larger.
 func (r *Reader) ReadLedger(sequence chain.Sequence) (ledger chain.Ledger, err error) {
 	err = r.visitLedgers(chain.Range{First: sequence, Last: sequence}, func(current chain.Ledger, _ Summary) bool {
@@ -136,56 +134,9 @@ func (r *Reader) ReadLedgers(ledgers chain.Range) iter.Seq2[chain.Ledger, error]
 }
 
 func (r *Reader) visitLedgers(ledgers chain.Range, visit func(chain.Ledger, Summary) bool) error {
-	rows, err := r.readLedgerRows(ledgers)
-	if err != nil {
-		return err
-	}
-	return visitRows(ledgers.First, rows, r.readBlock, nil, visit)
-}
-
-// visitRows calls loadBlock for the decompressed content of each distinct block of rows, in order. If buffer is not nil,
-// the transactions of each ledger overwrite those of the previous one in it.
-func visitRows(first chain.Sequence, rows []byte, loadBlock func(extent) ([]byte, error), buffer *[]byte, visit func(chain.Ledger, Summary) bool) (err error) {
-	var loaded extent
-	var block []byte
-	for i := range len(rows) / ledgerRowBytes {
-		row := parseLedgerRow(rows[i*ledgerRowBytes:])
-		if row.block != loaded {
-			if block, err = loadBlock(row.block); err != nil {
-				return err
-			}
-			loaded = row.block
-		}
-		ledger, err := parseRecord(block, row.recordOffset, first+chain.Sequence(i), cmp.Or(buffer, new([]byte)))
-		if err != nil || !visit(ledger, row.Summary) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *Reader) readBlock(part extent) ([]byte, error) { return r.readBlockInto(nil, part) }
-
-// readBlockInto decompresses into destination if that has the capacity.
-func (r *Reader) readBlockInto(destination []byte, part extent) ([]byte, error) {
-	if err := r.checkExtent(part); err != nil {
-		return nil, err
-	}
-	buffer := transferPool.Get().(*[transferBytes]byte)
-	defer transferPool.Put(buffer)
-	compressed := slices.Grow(buffer[:0], int(part.sizeBytes))[:part.sizeBytes]
-	if _, err := r.pages.ReadAt(compressed, part.offset); err != nil {
-		return nil, err
-	}
-	return decodeBlock(destination, compressed, part)
-}
-
-func decodeBlock(destination, compressed []byte, part extent) ([]byte, error) {
-	block, err := decompressBlock(destination, compressed)
-	if err != nil {
-		return nil, newCorruptionError("decompress block at offset %d: %w", part.offset, err)
-	}
-	return block, nil
+	decoder := r.newDecoder()
+	defer decoder.release()
+	return decoder.visitLedgers(ledgers, visit)
 }
 
 // BuildIndexRun returns the segment's run under the present key rules, for index.Index.Add.

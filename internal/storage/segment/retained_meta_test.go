@@ -14,6 +14,7 @@ import (
 
 func TestLimitOnRetainedMetaFreesItAndKeepsTheBytes(t *testing.T) {
 	const lastOfOpenSpan, maxRetainedCount = 64 + 42, 16 // The span has 31 ledgers by then.
+	segment.SetTargetStructuredBytes(t, 64<<10)          // The limit does not cover the open block.
 	replayed := segmenttest.ReplayChain(t, generatortest.Generate(t, 191, 100), 191)
 	options := replayed.GetWriterOptions(1)
 	options.MaxRetainedMetaBytes = 1

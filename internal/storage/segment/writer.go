@@ -48,7 +48,8 @@ type WriterOptions struct {
 	IsTemporary bool
 	// SkipIndex saves the work for GetUploadPrefix, which then must not be called.
 	SkipIndex bool
-	// MaxRetainedMetaBytes, unless 0, bounds the meta that is kept to derive buckets, which is otherwise that of 32 ledgers. It does not affect the bytes.
+	// MaxRetainedMetaBytes, unless 0, bounds the meta that is kept to derive buckets, which is otherwise that of 32 ledgers.
+	// It does not affect the bytes, so it does not cover the 8 MiB of the open block.
 	MaxRetainedMetaBytes int
 	// Concurrency is the number of goroutines that hash, index and compress within
 	// one Append; below 2, the caller's goroutine does. It does not affect the bytes.
@@ -66,8 +67,8 @@ type Writer struct {
 	err     error
 
 	checkpoint []chain.Ledger // the open checkpoint, from its first ledger
-	// The last blockLedgerCount ledgers of checkpoint are not written yet.
-	blockLedgerCount, blockBytes int
+	// The ledgers of the open block are the last of checkpoint, and are not written yet.
+	block blockCutter
 
 	runningDigest chain.Hash
 	ledgerRows    []ledgerRow
@@ -160,11 +161,14 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 		}},
 	}
 	for i := range ledgers {
+		if !w.block.accepts(&ledgers[i]) {
+			tasks = append(tasks, w.finishBlock())
+		}
 		var err error
 		if isDerivable[i], err = w.addLedger(&ledgers[i]); err != nil {
 			return err
 		}
-		if w.blockBytes >= targetBlockBytes || ledgers[i].Sequence.IsCheckpoint() {
+		if w.block.addLedger(&ledgers[i]) {
 			tasks = append(tasks, w.finishBlock())
 		}
 	}
@@ -176,7 +180,7 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 	}
 	w.scanning.Add(1) // The first task always runs.
 	err := runTasks(w.pages, tasks, w.options.Concurrency)
-	for i := range len(w.checkpoint) - w.blockLedgerCount {
+	for i := range len(w.checkpoint) - w.block.ledgerCount {
 		w.checkpoint[i].Meta = nil // The checkpoint's files do not need it, and it is most of a ledger.
 	}
 	if batch.Snapshot != nil {
@@ -209,8 +213,6 @@ func (w *Writer) addLedger(ledger *chain.Ledger) (isDerivable bool, err error) {
 	w.footer.TransactionCount += uint64(archive.CountResults(ledger.Results))
 	w.ledgerRows = append(w.ledgerRows, ledgerRow{Summary: Summary{CloseTime: header.CloseTime}})
 	w.checkpoint = append(w.checkpoint, *ledger)
-	w.blockLedgerCount++
-	w.blockBytes += len(ledger.Results) + max(len(ledger.Meta), len(ledger.Header)+len(ledger.Transactions))
 	return !w.options.IsTemporary && w.lastUnproven != ledger.Sequence && header.Version <= maxDerivableProtocol, nil
 }
 
@@ -234,11 +236,16 @@ func (w *Writer) scanBatch(batch chain.Batch, isDerivable []bool) error {
 
 // finishBlock returns the task that writes the unwritten ledgers as one block.
 func (w *Writer) finishBlock() task {
-	ledgers := w.checkpoint[len(w.checkpoint)-w.blockLedgerCount:]
-	rows := w.ledgerRows[len(w.ledgerRows)-w.blockLedgerCount:]
-	w.blockLedgerCount, w.blockBytes = 0, 0
+	ledgers := w.checkpoint[len(w.checkpoint)-w.block.ledgerCount:]
+	rows := w.ledgerRows[len(w.ledgerRows)-w.block.ledgerCount:]
+	w.block = blockCutter{}
+	return newBlockTask(w.options.NetworkID, ledgers, rows)
+}
+
+// newBlockTask returns the task that writes ledgers as one block and completes their rows.
+func newBlockTask(networkID chain.Hash, ledgers []chain.Ledger, rows []ledgerRow) task {
 	return task{
-		write: func(output io.Writer) error { return writeBlock(output, ledgers, rows) },
+		write: func(output io.Writer) error { return writeBlock(output, networkID, ledgers, rows) },
 		setExtent: func(block extent) {
 			for i := range rows {
 				rows[i].block = block
@@ -252,7 +259,7 @@ func (w *Writer) Finish() (chain.Receipt, error) {
 	if w.err != nil {
 		return chain.Receipt{}, w.err
 	}
-	receipt, err := w.writeTables()
+	receipt, err := w.writeEnd()
 	if err != nil {
 		w.err = fmt.Errorf("finish segment %s: %w", w.footer.getRange(), err)
 		return chain.Receipt{}, w.err
@@ -261,11 +268,11 @@ func (w *Writer) Finish() (chain.Receipt, error) {
 	return receipt, nil
 }
 
-func (w *Writer) writeTables() (chain.Receipt, error) {
+func (w *Writer) writeEnd() (chain.Receipt, error) {
 	if len(w.ledgerRows) == 0 {
 		return chain.Receipt{}, errors.New("no ledger was appended")
 	}
-	if w.blockLedgerCount > 0 {
+	if w.block.ledgerCount > 0 {
 		if err := runTasks(w.pages, []task{w.finishBlock()}, 1); err != nil {
 			return chain.Receipt{}, err
 		}
@@ -275,19 +282,27 @@ func (w *Writer) writeTables() (chain.Receipt, error) {
 		Range: w.footer.getRange(), Start: w.footer.Start, End: w.footer.End, PreviousDigest: w.footer.PreviousDigest,
 		CloseTime: w.footer.CloseTime, TransactionCount: w.footer.TransactionCount, Provenance: w.provenance,
 	}
-	tables := make([]byte, 0, len(w.ledgerRows)*ledgerRowBytes+len(w.fileRows)*fileRowBytes)
 	for i := range w.ledgerRows {
-		tables = w.ledgerRows[i].appendTo(tables)
 		if sequence := w.footer.Identity.First + chain.Sequence(i); sequence.IsCheckpoint() || sequence == w.footer.Last {
 			receipt.CheckpointDigests = append(receipt.CheckpointDigests, w.ledgerRows[i].RunningDigest)
 		}
 	}
-	if needsFingerprints(w.provenance) {
-		receipt.Fingerprints = listFingerprints(tables)
-	}
-	for i := range w.fileRows {
-		tables = w.fileRows[i].appendTo(tables)
-	}
-	_, _ = w.pages.Write(tables) // Write errors are sticky.
+	receipt.Fingerprints = writeTables(w.pages, w.ledgerRows, w.fileRows, w.provenance)
 	return receipt, writeTail(w.pages, w.footer, receipt.CheckpointDigests, receipt.Provenance, receipt.Fingerprints)
+}
+
+// writeTables writes the ledger table and the file table, and returns the fingerprints that provenance needs.
+func writeTables(pages *pageWriter, ledgerRows []ledgerRow, fileRows []fileRow, provenance []chain.Provenance) (fingerprints []byte) {
+	tables := make([]byte, 0, len(ledgerRows)*ledgerRowBytes+len(fileRows)*fileRowBytes)
+	for i := range ledgerRows {
+		tables = ledgerRows[i].appendTo(tables)
+	}
+	if needsFingerprints(provenance) {
+		fingerprints = listFingerprints(tables)
+	}
+	for i := range fileRows {
+		tables = fileRows[i].appendTo(tables)
+	}
+	_, _ = pages.Write(tables) // Write errors are sticky.
+	return fingerprints
 }

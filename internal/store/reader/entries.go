@@ -23,7 +23,7 @@ type BalanceSelection struct {
 	Asset  []byte
 }
 
-func (s *BalanceSelection) extractEntries(ledger *chain.Ledger) (map[string][]byte, error) {
+func (s *BalanceSelection) selectEntries() segment.EntrySelection {
 	accounts, isConfirmed := s.Owners, func(ledgerKey []byte) bool {
 		owner, _ := ledgerview.GetOwner(ledgerKey)
 		return slices.Contains(s.Owners, owner)
@@ -33,9 +33,9 @@ func (s *BalanceSelection) extractEntries(ledger *chain.Ledger) (map[string][]by
 			return string(ledgerview.GetBalanceAsset(ledgerKey)) == string(s.Asset)
 		}
 	}
-	return ledgerview.GetFinalEntriesOfAccounts(ledger, accounts, func(ledgerKey []byte) bool {
+	return segment.EntrySelection{Ledger: s.Ledger, Accounts: accounts, Matches: func(ledgerKey []byte) bool {
 		return ledgerview.IsBalanceKey(ledgerKey) && isConfirmed(ledgerKey) && slices.Contains(s.Keys, index.NewEntryKey(ledgerKey))
-	})
+	}}
 }
 
 // EntryVersion is the state of an entry after a ledger that changed it.
@@ -66,32 +66,30 @@ func (e execution) readBalances(request *readBalancesRequest) (*readBalancesRepl
 	if len(selections) == 0 {
 		return reply, nil
 	}
-	addVersions := func(ledger *chain.Ledger) error {
-		entries, err := selections[reply.SelectionCount].extractEntries(ledger)
-		if err != nil {
-			return fmt.Errorf("ledger %d: %w", ledger.Sequence, err)
-		}
+	addVersions := func(entries map[string][]byte) {
 		for ledgerKey, entry := range entries {
-			reply.Versions = append(reply.Versions, EntryVersion{Key: []byte(ledgerKey), Entry: bytes.Clone(entry), Ledger: ledger.Sequence})
+			version := EntryVersion{Key: []byte(ledgerKey), Entry: bytes.Clone(entry), Ledger: selections[reply.SelectionCount].Ledger}
+			reply.Versions = append(reply.Versions, version)
 		}
 		reply.SelectionCount++
-		return nil
 	}
 	if cached := e.reader.cache.get(selections[0].Ledger); cached != nil {
-		return reply, addVersions(&cached.Ledger)
+		selection := selections[0].selectEntries()
+		entries, err := selection.ExtractEntries(&cached.Ledger)
+		addVersions(entries)
+		return reply, err
 	}
 	return reply, e.segments.ReadInScope(segmentstore.ScopeStitched, selections[0].Ledger, func(source *segment.Reader) error {
 		*reply = readBalancesReply{}
-		var sequences []chain.Sequence
-		for _, selection := range selections {
-			if !source.Info().Receipt.Range.Contains(selection.Ledger) {
-				break
-			}
-			sequences = append(sequences, selection.Ledger)
+		var held []segment.EntrySelection
+		for i := 0; i < len(selections) && source.Info().Receipt.Range.Contains(selections[i].Ledger); i++ {
+			held = append(held, selections[i].selectEntries())
 		}
-		return source.VisitMeta(sequences, func(ledger *chain.Ledger) error {
-			e.reader.cache.recordSize(&Ledger{Ledger: *ledger})
-			return addVersions(ledger)
+		return source.VisitFinalEntries(held, func(entries map[string][]byte, decoded *chain.Ledger) {
+			if decoded != nil {
+				e.reader.cache.recordSize(&Ledger{Ledger: *decoded})
+			}
+			addVersions(entries)
 		})
 	})
 }

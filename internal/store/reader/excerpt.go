@@ -8,6 +8,9 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/storage/ledgercodec"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/segmentstore"
 )
 
 // Excerpt is the header of a stitched ledger and some of its transactions. It does not keep the ledger alive.
@@ -22,25 +25,57 @@ type readExcerptRequest struct {
 	Selection ledgerview.Selection
 }
 
-// The store that holds a ledger selects the transactions, so the ledger is neither sent nor cached.
+// The store that holds a ledger selects the transactions, so the ledger is not sent.
+// It decodes and caches only a ledger in a plain block whole.
 var readExcerptOperation = operation[readExcerptRequest, Excerpt]{"ReadExcerpt", execution.readExcerpt}
 
 func (e execution) readExcerpt(request *readExcerptRequest) (*Excerpt, error) {
+	var stored *ledgercodec.Excerpt
+	if e.reader.cache.get(request.Ledger) == nil {
+		if err := e.segments.ReadInScope(segmentstore.ScopeStitched, request.Ledger, func(source *segment.Reader) (err error) {
+			stored, err = source.ReadExcerpt(request.Ledger, &request.Selection)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if stored != nil {
+		return newExcerpt(stored.Header, stored.Set.SequentialCount+stored.Set.ParallelCount, stored.Transactions)
+	}
 	ledgers, err := e.readLedgers(&readLedgersRequest{Range: chain.Range{First: request.Ledger, Last: request.Ledger}})
 	if err != nil {
 		return nil, err
 	}
-	transactions, err := ledgers[0].GetTransactions(e.networkID)
+	selected, err := ledgers[0].selectTransactions(e.networkID, &request.Selection)
 	if err != nil {
 		return nil, err
 	}
-	excerpt := &Excerpt{Header: bytes.Clone(ledgers[0].Header), TransactionCount: len(transactions)}
-	header, err := archive.ParseHeader(excerpt.Header)
-	for _, selected := range request.Selection.Filter(transactions) {
-		selected.Detach()
-		excerpt.Transactions = append(excerpt.Transactions, Transaction{selected, request.Ledger, header.CloseTime, header.GetApplyVersion()})
+	return newExcerpt(bytes.Clone(ledgers[0].Header), archive.CountResults(ledgers[0].Results), selected)
+}
+
+// selectTransactions returns copies of the selected transactions.
+func (l *Ledger) selectTransactions(networkID chain.Hash, selection *ledgerview.Selection) ([]ledgerview.Transaction, error) {
+	if selection.Account == nil && selection.Hash.IsZero() && len(selection.Indexes) == 0 {
+		return nil, nil
 	}
-	return excerpt, err
+	transactions, err := l.GetTransactions(networkID)
+	selected := selection.Filter(transactions)
+	for i := range selected {
+		selected[i].Detach()
+	}
+	return selected, err
+}
+
+func newExcerpt(headerRecord []byte, transactionCount int, selected []ledgerview.Transaction) (*Excerpt, error) {
+	header, err := archive.ParseHeader(headerRecord)
+	if err != nil {
+		return nil, err
+	}
+	excerpt := &Excerpt{Header: headerRecord, TransactionCount: transactionCount}
+	for _, transaction := range selected {
+		excerpt.Transactions = append(excerpt.Transactions, Transaction{transaction, header.Sequence, header.CloseTime, header.GetApplyVersion()})
+	}
+	return excerpt, nil
 }
 
 // ReadExcerpt returns the header and the selected transactions of a ledger at or below the watermark.

@@ -21,7 +21,7 @@ const (
 )
 
 // compressionRatio is the usual size of ledgers over that of their blocks.
-const compressionRatio = 5
+const compressionRatio = 11
 
 // Ledger is a stitched ledger. It is immutable and shared with the cache.
 type Ledger struct {
@@ -29,7 +29,6 @@ type Ledger struct {
 	segment.Summary
 
 	transactions atomic.Pointer[[]ledgerview.Transaction] // set on first use
-	wasSearched  atomic.Bool
 	// events has an element for each transaction; it and each element are set on first use.
 	events atomic.Pointer[[]atomic.Pointer[[]byte]]
 }
@@ -61,17 +60,6 @@ func (l *Ledger) GetEncodedEvents(index int, encode func() ([]byte, error)) ([]b
 		slot.Store(&encoded)
 	}
 	return encoded, err
-}
-
-// findTransaction is ledgerview.FindTransaction. Locating all transactions takes
-// twice as long as locating one, so it waits for the ledger's second search.
-func (l *Ledger) findTransaction(networkID, hash chain.Hash) (ledgerview.Transaction, bool, error) {
-	if !l.wasSearched.Swap(true) && l.transactions.Load() == nil {
-		return ledgerview.FindTransaction(&l.Ledger, networkID, hash)
-	}
-	transactions, err := l.GetTransactions(networkID)
-	selected, isFound := ledgerview.SelectInclusion(transactions, hash)
-	return selected, isFound, err
 }
 
 type readLedgersRequest struct {

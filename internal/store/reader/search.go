@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 
-	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
@@ -23,8 +22,8 @@ type Transaction struct {
 	ProtocolVersion uint32 // before the ledger's upgrades
 }
 
-// supersedes reports whether the hash of t denotes t instead of other, an inclusion in another
-// ledger or the zero Transaction. It extends ledgerview.SelectInclusion to several ledgers.
+// supersedes reports whether the hash of t denotes t instead of other, an inclusion that was found
+// earlier or the zero Transaction. It extends ledgerview.SelectInclusion to several ledgers.
 func (t *Transaction) supersedes(other *Transaction) bool {
 	return t.Ledger != 0 && !other.IsFinal() && (other.Ledger == 0 || t.IsFinal() || t.Ledger < other.Ledger)
 }
@@ -46,24 +45,15 @@ func (e execution) findTransaction(request *findHashRequest) (*Transaction, erro
 		if err != nil {
 			return nil, err
 		}
-		ledgers, err := e.readLedgers(&readLedgersRequest{Range: chain.Range{First: sequence, Last: sequence}})
+		selection := ledgerview.Selection{Hash: request.Hash, MetaScope: ledgerview.MetaOfAll}
+		excerpt, err := e.readExcerpt(&readExcerptRequest{sequence, selection})
 		if err != nil {
 			return nil, err
 		}
-		ledger := ledgers[0]
-		found, isFound, err := ledger.findTransaction(e.networkID, request.Hash)
-		if err != nil {
-			return nil, err
-		} else if !isFound {
-			continue
-		}
-		header, err := archive.ParseHeader(ledger.Header)
-		if err != nil {
-			return nil, err
-		}
-		candidate := &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime, ProtocolVersion: header.GetApplyVersion()}
-		if candidate.supersedes(selected) {
-			selected = candidate
+		for i := range excerpt.Transactions {
+			if candidate := &excerpt.Transactions[i]; candidate.supersedes(selected) {
+				selected = candidate
+			}
 		}
 		if selected.IsFinal() {
 			break

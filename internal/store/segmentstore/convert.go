@@ -146,7 +146,7 @@ func (s *Store) writeConverted(ctx context.Context, source *segment.Reader, path
 		}
 		return object.file, err
 	}
-	if source.HasUnredactedSource() {
+	if source.Info().FormatVersion == segment.FormatVersion {
 		err = source.CopyRedacted(file, func(int64) {})
 	} else {
 		_, err = source.Convert(ctx, file, createObject)

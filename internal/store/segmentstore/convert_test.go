@@ -25,9 +25,16 @@ import (
 
 const testDirectory = "/store-0"
 
-// loadFormat1Store returns the store directory of the node that the first release wrote.
-func loadFormat1Store(t *testing.T) (*memfs.FS, protocol.Identity) {
-	node, err := zip.OpenReader(filepath.Join(testutil.GetModuleDirectory(), "cmd/ledgersync/testdata/node-format-1.zip"))
+// runOnEarlierFormats runs test as a subtest for the stored node of each earlier format.
+func runOnEarlierFormats(t *testing.T, test func(t *testing.T, fixture string)) {
+	for _, fixture := range []string{"node-format-1.zip", "node-format-2.zip"} {
+		t.Run(fixture, func(t *testing.T) { test(t, fixture) })
+	}
+}
+
+// loadStoredNode returns the store directory of a node that a release wrote.
+func loadStoredNode(t *testing.T, fixture string) (*memfs.FS, protocol.Identity) {
+	node, err := zip.OpenReader(filepath.Join(testutil.GetModuleDirectory(), "cmd/ledgersync/testdata", fixture))
 	requireNoError(t, err)
 	defer node.Close()
 	fileSystem := memfs.New()
@@ -50,7 +57,7 @@ func openTestStore(t *testing.T, fileSystem vfs.FS, identity protocol.Identity) 
 	return s
 }
 
-// checkStore returns the receipts of s after a check of every hash, and how many segments have format version 1.
+// checkStore returns the receipts of s after a check of every hash, and how many segments have an earlier format version.
 func checkStore(t *testing.T, s *Store) (receipts []*chain.Receipt, oldCount int) {
 	t.Helper()
 	checks, err := s.CheckSegments(t.Context(), chain.Range{First: 1, Last: 1 << 20})
@@ -61,7 +68,7 @@ func checkStore(t *testing.T, s *Store) (receipts []*chain.Receipt, oldCount int
 		}
 		receipts = append(receipts, check.Receipt)
 		requireNoError(t, s.Read(check.Range.First, func(reader *segment.Reader) error {
-			oldCount += segment.FormatVersion - reader.Info().FormatVersion
+			oldCount += min(segment.FormatVersion-reader.Info().FormatVersion, 1)
 			return nil
 		}))
 	}
@@ -69,15 +76,19 @@ func checkStore(t *testing.T, s *Store) (receipts []*chain.Receipt, oldCount int
 }
 
 func TestConversionSurvivesAPowerLossAtEveryWrite(t *testing.T) {
-	original, identity := loadFormat1Store(t)
+	runOnEarlierFormats(t, testConversionSurvivesAPowerLossAtEveryWrite)
+}
+
+func testConversionSurvivesAPowerLossAtEveryWrite(t *testing.T, fixture string) {
+	original, identity := loadStoredNode(t, fixture)
 	s := openTestStore(t, original, identity)
 	expected, oldCount := checkStore(t, s)
 	_, oldBytes := s.GetUsage()
 	if requireNoError(t, s.Close()); oldCount != 3 {
-		t.Fatalf("expected 3 segments of format version 1, actual %d", oldCount)
+		t.Fatalf("expected 3 segments of an earlier format version, actual %d", oldCount)
 	}
 	for writeCount, hasLostPower := 0, true; hasLostPower; writeCount++ {
-		fileSystem, _ := loadFormat1Store(t)
+		fileSystem, _ := loadStoredNode(t, fixture)
 		s := openTestStore(t, fileSystem, identity)
 		fileSystem.CutPowerAfter(writeCount)
 		s.ConvertSegments(t.Context())
@@ -99,7 +110,11 @@ func TestConversionSurvivesAPowerLossAtEveryWrite(t *testing.T) {
 }
 
 func TestConversionNeedsSpaceForOneSegment(t *testing.T) {
-	fileSystem, identity := loadFormat1Store(t)
+	runOnEarlierFormats(t, testConversionNeedsSpaceForOneSegment)
+}
+
+func testConversionNeedsSpaceForOneSegment(t *testing.T, fixture string) {
+	fileSystem, identity := loadStoredNode(t, fixture)
 	s := openTestStore(t, fileSystem, identity)
 	defer s.Close()
 	freeBytes, err := fileSystem.GetFreeBytes(testDirectory)

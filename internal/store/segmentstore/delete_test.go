@@ -18,7 +18,7 @@ import (
 
 // The scrub may not have reached the file yet.
 func TestDeletionOfAMissingFileBlamesTheDisk(t *testing.T) {
-	fileSystem, identity := loadFormat1Store(t)
+	fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
 	problems := make(chan protocol.Problem, 16)
 	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: identity, ReportProblem: func(problem protocol.Problem) { problems <- problem }})
 	requireNoError(t, err)

@@ -27,7 +27,7 @@ func isNeverReplaced(chain.Range) bool { return false }
 
 func TestEveryPersistentReadErrorQuarantinesTheSegment(t *testing.T) {
 	for cause, isExpected := range map[error]bool{syscall.EIO: true, syscall.EBADMSG: true, syscall.EACCES: true, syscall.EMFILE: false, syscall.ENOMEM: false} {
-		fileSystem, identity := loadFormat1Store(t)
+		fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
 		s := openTestStore(t, fileSystem, identity)
 		held := s.listEntries()[0]
 		failOpens(fileSystem, held.getName(), cause)
@@ -48,7 +48,7 @@ func TestEveryPersistentReadErrorQuarantinesTheSegment(t *testing.T) {
 }
 
 func TestInventoryOmitsAnUnreadableSegmentUntilItIsReadable(t *testing.T) {
-	fileSystem, identity := loadFormat1Store(t)
+	fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
 	s := openTestStore(t, fileSystem, identity)
 	defer s.Close()
 	entries, listedCount := s.listEntries(), 0
@@ -70,7 +70,7 @@ func TestInventoryOmitsAnUnreadableSegmentUntilItIsReadable(t *testing.T) {
 }
 
 func TestWriteFailureLastsUntilAProbeSucceeds(t *testing.T) {
-	fileSystem, identity := loadFormat1Store(t)
+	fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
 	s := openTestStore(t, fileSystem, identity)
 	defer s.Close()
 	content, err := vfs.ReadFile(fileSystem, s.getPath(s.listEntries()[0]))
@@ -90,7 +90,7 @@ func TestWriteFailureLastsUntilAProbeSucceeds(t *testing.T) {
 }
 
 func TestFailedRenamesOfSegmentsHaveOneMessage(t *testing.T) {
-	fileSystem, identity := loadFormat1Store(t)
+	fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
 	s := openTestStore(t, fileSystem, identity)
 	defer s.Close()
 	expected := "write segment: rename " + s.segmentDirectory + ": " + syscall.EIO.Error()

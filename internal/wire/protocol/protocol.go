@@ -17,7 +17,7 @@ const (
 	// Version is the version of these messages. Processes must agree on it.
 	Version = 5
 	// FormatVersion is the version of the segments and backups of an Identity. A member's directory has nodestate.FormatVersion.
-	FormatVersion = 2
+	FormatVersion = 3
 
 	// HeartbeatInterval is the longest time between two messages on a stream,
 	// in either direction. An empty message is a heartbeat.

@@ -1,0 +1,213 @@
+package segment
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/ledgercodec"
+)
+
+// maxStructuredBytes exceeds any structured block.
+const maxStructuredBytes = 17 << 20
+
+// ledgerDecoder reads ledgers from blocks of either kind, and keeps the latest block open.
+type ledgerDecoder struct {
+	reader *Reader
+	// blocks is read in order instead if reader is nil.
+	blocks [][]byte
+	// mayReuseMemory, if not nil, makes the ledgers valid only until release, or until it reports true when the next one is read.
+	// New memory for each ledger costs as much as decompressing it.
+	mayReuseMemory func() bool
+	// isChecking makes a read of a whole ledger also check the parts of its block that only an excerpt uses.
+	isChecking bool
+
+	open       extent
+	plain      []byte             // decompressed
+	structured *ledgercodec.Block // or nil
+
+	stored       []byte // the open block, of which only the loaded pages are valid
+	isPageLoaded []bool
+	buffers      [][]byte // for the results
+	usedCount    int
+	transactions []byte // the buffer of parseRecord
+}
+
+var decoderPool = sync.Pool{New: func() any { return new(ledgerDecoder) }}
+
+func (r *Reader) newDecoder() *ledgerDecoder {
+	decoder := decoderPool.Get().(*ledgerDecoder)
+	decoder.reader = r
+	return decoder
+}
+
+func (d *ledgerDecoder) release() {
+	d.closeBlock()
+	d.reader, d.blocks, d.mayReuseMemory, d.isChecking, d.usedCount = nil, nil, nil, false, 0
+	decoderPool.Put(d)
+}
+
+func (d *ledgerDecoder) closeBlock() {
+	if d.structured != nil {
+		d.structured.Release()
+	}
+	d.open, d.plain, d.structured = extent{}, nil, nil
+}
+
+// getBuffer returns the memory for the next result.
+func (d *ledgerDecoder) getBuffer() *[]byte {
+	if d.mayReuseMemory == nil {
+		return new([]byte)
+	} else if d.mayReuseMemory() {
+		d.usedCount = 0
+	}
+	if d.usedCount++; d.usedCount > len(d.buffers) {
+		d.buffers = append(d.buffers, nil)
+	}
+	return &d.buffers[d.usedCount-1]
+}
+
+// Load implements ledgercodec.Loader. It reads each run of missing pages at once.
+func (d *ledgerDecoder) Load(start, end int) error {
+	shift := int(d.open.offset % pagePayloadBytes)
+	for page, last := (start+shift)/pagePayloadBytes, (end-1+shift)/pagePayloadBytes; page <= last; page++ {
+		first := page
+		for page <= last && !d.isPageLoaded[page] {
+			page++
+		}
+		if first == page {
+			continue
+		}
+		from, to := max(first*pagePayloadBytes-shift, 0), min(page*pagePayloadBytes-shift, len(d.stored))
+		if _, err := d.reader.pages.ReadAt(d.stored[from:to], d.open.offset+int64(from)); err != nil {
+			return err
+		}
+		for ; first < page; first++ {
+			d.isPageLoaded[first] = true
+		}
+	}
+	return nil
+}
+
+// openBlock makes the block of row the open one. It reads loadedBytes of it at once.
+func (d *ledgerDecoder) openBlock(row *ledgerRow, loadedBytes int64) (err error) {
+	if row.block == d.open && (d.plain != nil || d.structured != nil) && row.isStructured() == (d.structured != nil) {
+		return nil
+	}
+	d.closeBlock()
+	var stored []byte
+	var loader ledgercodec.Loader
+	switch d.open = row.block; {
+	case d.reader != nil:
+		err = d.loadStored(row, loadedBytes)
+		stored, loader = d.stored, d
+	case len(d.blocks) > 0:
+		stored, d.blocks = d.blocks[0], d.blocks[1:]
+	default:
+		err = newCorruptionError("encoded ledgers lack the block at offset %d", row.block.offset)
+	}
+	if err != nil {
+		return err
+	} else if row.isStructured() {
+		d.structured, err = ledgercodec.OpenBlock(stored, loader)
+		return d.wrapError(err)
+	}
+	buffer := d.getBuffer()
+	if d.plain, err = decompressBlock(*buffer, stored); err != nil {
+		return newCorruptionError("decompress block at offset %d: %w", d.open.offset, err)
+	}
+	*buffer = d.plain
+	return nil
+}
+
+func (d *ledgerDecoder) loadStored(row *ledgerRow, loadedBytes int64) error {
+	if err := d.reader.checkExtent(row.block); err != nil {
+		return err
+	} else if row.isStructured() && row.block.sizeBytes > maxStructuredBytes {
+		return newCorruptionError("block at offset %d has %d bytes, the limit is %d", row.block.offset, row.block.sizeBytes, maxStructuredBytes)
+	}
+	pageCount := int(row.block.sizeBytes/pagePayloadBytes) + 2
+	d.stored = slices.Grow(d.stored[:0], int(row.block.sizeBytes))[:row.block.sizeBytes]
+	d.isPageLoaded = append(d.isPageLoaded[:0], make([]bool, pageCount)...)
+	if loadedBytes == 0 {
+		return nil
+	}
+	return d.Load(0, int(loadedBytes))
+}
+
+// wrapError makes an error of a malformed structured block match ErrCorrupt.
+func (d *ledgerDecoder) wrapError(err error) error {
+	if errors.Is(err, ledgercodec.ErrMalformed) {
+		return newCorruptionError("block at offset %d: %w", d.open.offset, err)
+	}
+	return err
+}
+
+// readLedger returns the ledger of row. Unless it needsTransactions, those may be nil.
+func (d *ledgerDecoder) readLedger(row *ledgerRow, sequence chain.Sequence, needsTransactions bool) (chain.Ledger, error) {
+	if err := d.openBlock(row, row.getNeededBytes()); err != nil {
+		return chain.Ledger{}, err
+	}
+	if d.structured == nil {
+		var buffer *[]byte
+		if needsTransactions && d.mayReuseMemory != nil {
+			buffer = &d.transactions
+		} else if needsTransactions {
+			buffer = new([]byte)
+		}
+		return parseRecord(d.plain, row.position, sequence, buffer)
+	}
+	records, err := d.structured.ReadLedger(sequence, d.getBuffer())
+	if err == nil && d.isChecking {
+		err = d.checkStructured(row, sequence, &records)
+	}
+	if err != nil {
+		return chain.Ledger{}, d.wrapError(err)
+	}
+	return newLedger(sequence, &records)
+}
+
+func (d *ledgerDecoder) checkStructured(row *ledgerRow, sequence chain.Sequence, records *ledgercodec.Records) error {
+	if err := d.structured.CheckLedger(records); err != nil {
+		return err
+	}
+	sizes, err := d.structured.ReadSizes(sequence)
+	if err == nil && row.position != flagStructured|uint32(sizes.PrefixBytes) {
+		return newCorruptionError("end of ledger %d in its block: stored %d, actual %d", sequence, row.getNeededBytes(), sizes.PrefixBytes)
+	}
+	return err
+}
+
+// visitLedgers calls visit with each of ledgers until it returns false.
+func (d *ledgerDecoder) visitLedgers(ledgers chain.Range, visit func(chain.Ledger, Summary) bool) error {
+	rows, err := d.reader.readLedgerRows(ledgers)
+	if err != nil {
+		return err
+	}
+	return d.visitRows(ledgers.First, rows, visit)
+}
+
+func (d *ledgerDecoder) visitRows(first chain.Sequence, rows []byte, visit func(chain.Ledger, Summary) bool) error {
+	for i := range len(rows) / ledgerRowBytes {
+		row := parseLedgerRow(rows[i*ledgerRowBytes:])
+		ledger, err := d.readLedger(&row, first+chain.Sequence(i), true)
+		if err != nil || !visit(ledger, row.Summary) {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanLedgers is Reader.ReadLedgers. The ledgers are valid until release or, if isTransient, until the next one.
+// Their Transactions are always valid only until the next one.
+func (d *ledgerDecoder) scanLedgers(ledgers chain.Range, isTransient bool) iter.Seq2[chain.Ledger, error] {
+	d.mayReuseMemory = func() bool { return isTransient }
+	return func(yield func(chain.Ledger, error) bool) {
+		d.reader.PrefetchLedgers(ledgers, maxBlockBytes)
+		if err := d.visitLedgers(ledgers, func(ledger chain.Ledger, _ Summary) bool { return yield(ledger, nil) }); err != nil {
+			yield(chain.Ledger{}, err)
+		}
+	}
+}
