@@ -37,7 +37,7 @@ const (
 
 // targetStructuredBytes is the size of the ledgers that ends a structured block. Larger blocks have fewer bytes, but reading a whole
 // ledger needs the block up to it. Only tests change it. See journal/ledger-codec.md.
-var targetStructuredBytes = 64 << 10
+var targetStructuredBytes = 8 << 20
 
 var (
 	// ErrCorrupt reports a segment that is truncated, malformed or fails a checksum or hash.
