@@ -3,7 +3,6 @@ package segment
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -164,6 +163,11 @@ func (r *fileRow) getLedgers() chain.Range {
 	return chain.Range{First: chain.Sequence(r.offset >> 32), Last: chain.Sequence(r.offset)}
 }
 
+// setLedgers makes r a row of kindLedgerBucket.
+func (r *fileRow) setLedgers(ledgers chain.Range, bucketBytes int64) {
+	r.kind, r.extent = kindLedgerBucket, extent{offset: int64(ledgers.First)<<32 | int64(ledgers.Last), sizeBytes: bucketBytes}
+}
+
 // FindBucket describes a bucket that is new in the segment, or returns ErrNotFound.
 func (r *Reader) FindBucket(hash chain.Hash) (BucketInfo, error) {
 	row, err := r.findFile(archive.File{Category: archive.CategoryBucket, Bucket: hash})
@@ -182,12 +186,4 @@ func (r *Reader) ListObjects() (objects []ObjectID, err error) {
 		}
 	}
 	return objects, err
-}
-
-// checkLedgerBucket checks content against row.
-func checkLedgerBucket(row *fileRow, content []byte) error {
-	if actual := chain.Hash(sha256.Sum256(content)); actual != row.hash || int64(len(content)) != row.sizeBytes {
-		return newCorruptionError("bucket of ledgers %s: expected %s of %d bytes, actual %s of %d", row.getLedgers(), row.hash, row.sizeBytes, actual, len(content))
-	}
-	return nil
 }

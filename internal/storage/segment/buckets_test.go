@@ -39,12 +39,16 @@ func TestBucketIsStoredUnlessItFollowsFromProvenMeta(t *testing.T) {
 		t.Fatalf("buckets of proven meta by storage: %v", proven)
 	}
 
-	// The meta of one ledger lacks its changes.
+	// A patch supplies the changes that the meta of one ledger lacks, but not those of a whole span.
 	empty := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 1}).GetLedger(1).Meta
-	source.GetLedger(350).Meta = empty
-	checkRoundTrip(t, source, files, ledgers)
-	if actual := countBuckets(t, source, ledgers); actual[segment.StorageInline] != proven[segment.StorageInline]+1 {
-		t.Errorf("expected one more stored bucket than %v, actual %v", proven, actual)
+	for storedCount, lacking := range [][]chain.Sequence{{350}, {382, 383}} {
+		for _, sequence := range lacking {
+			source.GetLedger(sequence).Meta = empty
+		}
+		checkRoundTrip(t, source, files, ledgers)
+		if actual := countBuckets(t, source, ledgers); actual[segment.StorageInline] != proven[segment.StorageInline]+storedCount {
+			t.Errorf("expected %d more stored buckets than %v, actual %v", storedCount, proven, actual)
+		}
 	}
 
 	for i := range source.Ledgers {

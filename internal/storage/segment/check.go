@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -60,9 +61,11 @@ type contentChecker struct {
 	ctx    context.Context
 	reader *Reader
 	files  []fileRow // those not checked yet
-	// indexer, if not nil, receives the ledgers and the buckets. Only then is spans used.
+	// indexer, if not nil, receives the ledgers and the buckets.
 	indexer *index.Builder
-	spans   spanTracker
+	// spans is filled if a bucket is derived from ledgers.
+	spans            spanTracker
+	hasLedgerBuckets bool
 
 	receipt       chain.Receipt
 	runningDigest chain.Hash
@@ -81,6 +84,7 @@ func (r *Reader) checkContent(c *contentChecker) error {
 	}
 	expected := &r.info.Receipt
 	c.reader, c.files, c.runningDigest = r, files, r.footer.PreviousDigest
+	c.hasLedgerBuckets = slices.ContainsFunc(files, func(row fileRow) bool { return row.kind == kindLedgerBucket })
 	c.receipt = chain.Receipt{Range: expected.Range, Start: expected.Start, End: expected.Start}
 	decoder := r.newDecoder()
 	defer decoder.release()
@@ -130,10 +134,8 @@ func (c *contentChecker) checkLedger(ledger *chain.Ledger, stored Summary) error
 	if ledger.Meta == nil && c.reader.info.Capabilities.Has(chain.CapabilityMeta) {
 		return errors.New("meta is absent although the segment states that it has meta")
 	}
-	if c.indexer != nil {
-		if err := c.spans.addLedger(ledger, ledger.Meta != nil && header.Version <= maxDerivableProtocol, c.indexer); err != nil {
-			return err
-		}
+	if err := c.spans.addLedger(ledger, ledger.Meta != nil && c.hasLedgerBuckets, c.indexer); err != nil {
+		return err
 	}
 	if HasShadows(header.Version) {
 		c.lastShadowed = ledger.Sequence

@@ -208,12 +208,8 @@ func (c *contentChecker) checkBucket(row *fileRow) error {
 	return nil
 }
 
+// checkLedgerDerivation uses the spans that the pass over the ledgers has netted, as a reader nets them.
 func (c *contentChecker) checkLedgerDerivation(row *fileRow) error {
-	if c.indexer == nil {
-		_, err := c.reader.deriveLedgerContent(row)
-		return err
-	}
-	// The pass that builds the index has netted the same spans.
 	source := c.spans.findSpan(c.state, row.hash)
 	if source.ledgers != row.getLedgers() {
 		return newCorruptionError("%s is derived from ledgers %s, expected %s", row.getFile().Path(), row.getLedgers(), source.ledgers)
@@ -222,7 +218,8 @@ func (c *contentChecker) checkLedgerDerivation(row *fileRow) error {
 	if err != nil {
 		return newCorruptionError("%s: %w", row.getFile().Path(), err)
 	}
-	return checkLedgerBucket(row, content)
+	_, err = c.reader.completeLedgerBucket(row, content)
+	return err
 }
 
 // checkMerge computes nothing: a merge without shadows that the schedule commits gives the anchored hash.

@@ -2,10 +2,13 @@ package segment
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -28,7 +31,51 @@ func (r *Reader) deriveLedgerContent(row *fileRow) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("derive bucket %s: %w", row.hash, err)
 	}
-	return content, checkLedgerBucket(row, content)
+	return r.completeLedgerBucket(row, content)
+}
+
+// completeLedgerBucket returns the proven bucket of row from the net changes of its ledgers.
+func (r *Reader) completeLedgerBucket(row *fileRow, content []byte) ([]byte, error) {
+	if row.patch.sizeBytes > 0 {
+		patch, err := r.readExtent(row.patch)
+		if err != nil {
+			return nil, err
+		}
+		if content, err = applyPatch(content, patch, row.sizeBytes); err != nil {
+			return nil, newCorruptionError("patch the bucket of ledgers %s: %w", row.getLedgers(), err)
+		}
+	}
+	if actual := chain.Hash(sha256.Sum256(content)); actual != row.hash || int64(len(content)) != row.sizeBytes {
+		return nil, newCorruptionError("bucket of ledgers %s: expected %s of %d bytes, actual %s of %d",
+			row.getLedgers(), row.hash, row.sizeBytes, actual, len(content))
+	}
+	return content, nil
+}
+
+// writeDerived makes row one of kindLedgerBucket and writes its patch, if any. It does nothing unless the spans
+// give the content of bucket, a bucket of state, so no defect of the meta can lose it.
+func (t *spanTracker) writeDerived(output io.Writer, row *fileRow, bucket chain.Bucket, state *archive.State) (isDerived bool, _ error) {
+	source := t.findSpan(state, row.hash)
+	if source.getContent == nil || bucket.SizeBytes() > maxDeferredBytes {
+		return false, nil
+	}
+	content, err := source.getContent()
+	if err != nil {
+		return false, nil //nolint:nilerr // The bucket is stored instead.
+	}
+	var patch []byte
+	if !hasContent(bucket, content) {
+		actual := bytes.NewBuffer(make([]byte, 0, bucket.SizeBytes()))
+		if _, err = bucket.WriteTo(actual); err == nil {
+			patch, err = computePatch(content, actual.Bytes())
+		}
+		if patch == nil {
+			return false, err
+		}
+	}
+	row.setLedgers(source.ledgers, bucket.SizeBytes())
+	_, err = output.Write(patch)
+	return true, err
 }
 
 // deriveFromSpans returns the bucket of ledgers that form whole spans, as spanTracker computes it for the writer.

@@ -32,15 +32,21 @@ func (r *Reader) checkFileRow(row *fileRow) error {
 	case row.kind > kindMergedBucket || (row.kind > kindBucket && r.info.FormatVersion == 1):
 		return newCorruptionError("a file has unknown kind %d", row.kind)
 	case row.isDerived() && !own.Covers(row.checkpoint.CheckpointRange()),
-		row.kind == kindLedgerBucket && (row.getLedgers().Count() == 0 || row.getLedgers().Count() > chain.CheckpointLedgers || !own.Covers(row.getLedgers())):
+		row.kind == kindLedgerBucket && !isSpanOf(row.getLedgers(), own):
 		return newCorruptionError("%s is derived from ledgers outside the segment", row.getFile().Path())
 	case row.kind <= kindBucket:
 		return r.checkExtent(row.extent)
+	case row.patch != extent{} && (r.checkExtent(row.patch) != nil || max(row.sizeBytes, row.patch.sizeBytes) > maxDeferredBytes):
+		return newCorruptionError("%s of %d bytes has the invalid patch %v", row.getFile().Path(), row.sizeBytes, row.patch)
 	case row.kind != kindMergedBucket && (row.sizeBytes < 0 || row.sizeBytes > archive.MaxBucketBytes) || !own.Contains(row.checkpoint) ||
 		(row.kind == kindMergedBucket && (row.offset%archive.LevelCount < minMergedLevel || row.offset >= 2*archive.LevelCount)):
 		return newCorruptionError("%s has invalid size %d, checkpoint %d or level %d", row.getFile().Path(), row.sizeBytes, row.checkpoint, row.offset)
 	}
 	return nil
+}
+
+func isSpanOf(ledgers, own chain.Range) bool {
+	return ledgers.Count() > 0 && ledgers.Count() <= chain.CheckpointLedgers && own.Covers(ledgers)
 }
 
 func (r *fileRow) getFile() archive.File {

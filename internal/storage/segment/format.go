@@ -158,6 +158,9 @@ const (
 	kindObject
 	kindLedgerBucket // offset is the first ledger << 32 | the last ledger
 	kindMergedBucket // offset is the level, plus archive.LevelCount in the hot archive; readers ignore the size
+	// kindPatchedBucket is the stored form of a row of kindLedgerBucket with a patch. The offset is that of the patch << 16, and a byte
+	// each for how far the first and the last ledger precede the checkpoint. The size is that of the patch << 32 | that of the bucket.
+	kindPatchedBucket
 )
 
 // fileRow is a row of the file table. An inline bucket that is new at several
@@ -167,6 +170,7 @@ type fileRow struct {
 	checkpoint chain.Sequence
 	hash       chain.Hash // of a bucket; otherwise zero
 	extent
+	patch extent // empty except in some rows of kindLedgerBucket
 }
 
 // isDerived reports whether the file is not stored, but written from the ledger blocks.
@@ -174,19 +178,41 @@ func (r *fileRow) isDerived() bool {
 	return r.sizeBytes == 0 && (r.kind == kindTransactions || r.kind == kindResults)
 }
 
+// setExtent records where the file or the patch of r is written.
+func (r *fileRow) setExtent(written extent) {
+	if r.kind <= kindBucket {
+		r.extent = written
+	} else if r.kind == kindLedgerBucket && written.sizeBytes > 0 {
+		r.patch = written
+	}
+}
+
 func (r *fileRow) appendTo(buffer []byte) []byte {
-	buffer = byteOrder.AppendUint32(buffer, uint32(r.kind))
+	kind, stored := r.kind, r.extent
+	if r.patch.sizeBytes > 0 {
+		ledgers := r.getLedgers()
+		stored.offset = r.patch.offset<<16 | int64(r.checkpoint-ledgers.First)<<8 | int64(r.checkpoint-ledgers.Last)
+		stored.sizeBytes |= r.patch.sizeBytes << 32
+		kind = kindPatchedBucket
+	}
+	buffer = byteOrder.AppendUint32(buffer, uint32(kind))
 	buffer = byteOrder.AppendUint32(buffer, uint32(r.checkpoint))
-	buffer = byteOrder.AppendUint64(buffer, uint64(r.offset))
-	buffer = byteOrder.AppendUint64(buffer, uint64(r.sizeBytes))
+	buffer = byteOrder.AppendUint64(buffer, uint64(stored.offset))
+	buffer = byteOrder.AppendUint64(buffer, uint64(stored.sizeBytes))
 	return append(buffer, r.hash[:]...)
 }
 
 func parseFileRow(row []byte) fileRow {
-	return fileRow{
+	parsed := fileRow{
 		kind:       fileKind(byteOrder.Uint32(row)),
 		checkpoint: chain.Sequence(byteOrder.Uint32(row[4:])),
 		extent:     extent{offset: int64(byteOrder.Uint64(row[8:])), sizeBytes: int64(byteOrder.Uint64(row[16:]))},
 		hash:       chain.Hash(row[24:]),
 	}
+	if stored := parsed.extent; parsed.kind == kindPatchedBucket {
+		ledgers := chain.Range{First: parsed.checkpoint - chain.Sequence(row[9]), Last: parsed.checkpoint - chain.Sequence(row[8])}
+		parsed.setLedgers(ledgers, int64(uint32(stored.sizeBytes)))
+		parsed.patch = extent{offset: stored.offset >> 16, sizeBytes: stored.sizeBytes >> 32}
+	}
+	return parsed
 }

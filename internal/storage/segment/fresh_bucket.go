@@ -6,8 +6,11 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
+// maxCompleteProtocol is the last protocol whose meta has every change.
+const maxCompleteProtocol = 19
+
 // CanComputeFreshBucket reports whether ComputeFreshBucketHash supports a ledger of protocol.
-func CanComputeFreshBucket(protocol uint32) bool { return protocol <= maxDerivableProtocol }
+func CanComputeFreshBucket(protocol uint32) bool { return protocol <= maxCompleteProtocol }
 
 // ComputeFreshBucketHash returns the hash of the bucket of the changes in the meta of ledger, up to protocol 19.
 func ComputeFreshBucketHash(ledger *chain.Ledger) (chain.Hash, error) {

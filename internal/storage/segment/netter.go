@@ -10,11 +10,14 @@ import (
 )
 
 // changeNetter computes the bucket of the net changes in the meta of consecutive ledgers, which it retains.
-// Stored segments depend on its result, so that must never change for meta up to protocol 19.
+// Stored segments depend on its result, so that must never change.
+// Where it differs from a real bucket, as in a parallel phase, a patch corrects it.
 type changeNetter struct {
 	set *bucketlist.ChangeSet
 	// afterFees holds the changes of the open ledger that take effect after all its fees.
-	afterFees   []keyedChange
+	afterFees []keyedChange
+	// refunds holds those that take effect after all its transactions, and what follows them.
+	refunds     []keyedChange
 	lastHeader  []byte
 	ledgerCount int
 	// retainedBytes is the meta that set refers to, and detachedBytes the size of its copies.
@@ -39,7 +42,8 @@ func newChangeNetter() *changeNetter {
 func (n *changeNetter) release() {
 	n.set.Release()
 	clear(n.afterFees)
-	*n = changeNetter{afterFees: n.afterFees[:0]}
+	clear(n.refunds)
+	*n = changeNetter{afterFees: n.afterFees[:0], refunds: n.refunds[:0]}
 	netterPool.Put(n)
 }
 
@@ -51,20 +55,26 @@ func (n *changeNetter) addChange(change *ledgerview.Change) {
 	} else if change.After == nil {
 		current = bucketlist.Change{Kind: bucketlist.Dead, Data: change.Key}
 	}
-	if change.Stage == ledgerview.StageFee {
+	switch {
+	case change.Stage == ledgerview.StageFee:
 		n.set.Add(change.Key, current)
-	} else {
+	case change.Stage < ledgerview.StageRefund:
 		n.afterFees = append(n.afterFees, keyedChange{change.Key, current})
+	default:
+		n.refunds = append(n.refunds, keyedChange{change.Key, current})
 	}
 }
 
 // finishLedger follows the addChange calls of ledger.
 func (n *changeNetter) finishLedger(ledger *chain.Ledger) {
-	for _, change := range n.afterFees {
-		n.set.Add(change.key, change.Change)
+	for _, changes := range [...]*[]keyedChange{&n.afterFees, &n.refunds} {
+		for _, change := range *changes {
+			n.set.Add(change.key, change.Change)
+		}
+		clear(*changes)
+		*changes = (*changes)[:0]
 	}
-	clear(n.afterFees)
-	n.afterFees, n.lastHeader = n.afterFees[:0], ledger.Header
+	n.lastHeader = ledger.Header
 	n.ledgerCount++
 	n.retainedBytes += len(ledger.Meta)
 }

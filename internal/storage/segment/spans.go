@@ -16,9 +16,6 @@ import (
 // Span 0 and spans 2 to 5 of the checkpoint before it make up the snap of level 2.
 var spanEnds = [...]chain.Sequence{11, 43, 51, 59, 61, 63}
 
-// maxDerivableProtocol is the last protocol whose meta has every change.
-const maxDerivableProtocol = 19
-
 // span is the bucket of the net changes of consecutive ledgers. The zero value is a span that is not known.
 type span struct {
 	ledgers chain.Range

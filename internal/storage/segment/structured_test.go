@@ -2,11 +2,16 @@ package segment_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
+	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/ledgercodec"
@@ -68,6 +73,69 @@ func TestFinalEntriesOfAnAccountAreThoseOfTheWholeLedger(t *testing.T) {
 					t.Fatalf("ledger %d, key %x: expected %x, actual %x", ledger.Sequence, key, expected, actual)
 				}
 			}))
+		}
+	}
+}
+
+// generateContractChain returns 383 ledgers that pass through protocols 19 to 30.
+func generateContractChain(t *testing.T) *segmenttest.Chain {
+	parameters := generatortest.NewContractParameters(383, 10)
+	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
+	requireNoError(t, err)
+	defer stream.Close()
+	source := &segmenttest.Chain{
+		NetworkID: archive.ComputeNetworkID(generator.GetPassphrase(parameters)), Snapshots: map[chain.Sequence]*chain.Snapshot{},
+	}
+	for range parameters.Ledgers {
+		closed, err := stream.CloseLedger(t.Context())
+		requireNoError(t, err)
+		if source.Ledgers = append(source.Ledgers, closed.Ledger); closed.Snapshot == nil {
+			continue
+		}
+		snapshot := &chain.Snapshot{State: closed.Snapshot.State}
+		for _, bucket := range closed.Snapshot.NewBuckets {
+			var content bytes.Buffer
+			_, err := bucket.WriteTo(&content)
+			requireNoError(t, err)
+			snapshot.NewBuckets = append(snapshot.NewBuckets, segmenttest.Bucket(content.Bytes()))
+		}
+		slices.SortFunc(snapshot.NewBuckets, func(a, b chain.Bucket) int { return strings.Compare(a.Hash().String(), b.Hash().String()) })
+		closed.Snapshot.Release()
+		source.Snapshots[closed.Sequence] = snapshot
+	}
+	return source
+}
+
+func TestSmallBucketsOfContractLedgersAreDerived(t *testing.T) {
+	source, ledgers := generateContractChain(t), chain.Range{First: 64, Last: 383}
+	checkRoundTrip(t, source, source.WriteArchive(t), ledgers)
+	expected := source.WriteSegment(t, ledgers)
+	// Each checkpoint has six, but the first snap of level 2 starts before the segment.
+	if counts := countBuckets(t, source, ledgers); counts[segment.StorageLedgers] != 5*6-1 {
+		t.Errorf("expected 29 buckets from ledgers, actual counts by storage %v", counts)
+	}
+
+	// Format 2 stored them, as every format does for meta that is not proven.
+	for i := range source.Ledgers {
+		source.Ledgers[i].Method = chain.MethodTrustedMeta
+	}
+	var stored, converted bytes.Buffer
+	proven := []chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted}}
+	requireNoError(t, source.OpenSegment(t, ledgers).CopyWithProvenance(&stored, "test", proven))
+	for _, file := range [][]byte{stored.Bytes(), expected} {
+		converted.Reset()
+		_, err := openFile(t, file).Convert(t.Context(), &converted, nil)
+		requireNoError(t, errors.Join(err, checkFile(t, converted.Bytes())))
+		derivedCount := 0
+		for _, snapshot := range source.Snapshots {
+			for _, bucket := range snapshot.NewBuckets {
+				if info, _ := openFile(t, converted.Bytes()).FindBucket(bucket.Hash()); info.Storage == segment.StorageLedgers {
+					derivedCount++
+				}
+			}
+		}
+		if derivedCount != 5*6-1 {
+			t.Errorf("after a conversion: expected 29 buckets from ledgers, actual %d", derivedCount)
 		}
 	}
 }

@@ -3,12 +3,16 @@ package segment
 import (
 	"context"
 	"io"
+	"slices"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
-// transcoder writes a segment again with the blocks of the present version. The files are copied as they are.
+// transcoder writes a segment again with the blocks of the present version.
+// It copies the files, except the buckets that follow from the meta.
 type transcoder struct {
+	ctx    context.Context
 	source *Reader
 	pages  *pageWriter
 
@@ -19,12 +23,19 @@ type transcoder struct {
 	// copiedCount is the number of fileRows that are written, and copies has the new extent of each old one.
 	copiedCount int
 	copies      map[extent]extent
+
+	// spans is filled if isDerivable, and state is then that of the newest checkpoint.
+	isDerivable bool
+	spans       spanTracker
+	state       *archive.State
 }
 
 func (r *Reader) transcode(ctx context.Context, output io.Writer) (err error) {
 	ending := r.footer
 	ending.Identity = newIdentity(ending.Identity.First)
-	t := transcoder{source: r, pages: newPageWriter(output, ending.Identity.First), copies: map[extent]extent{}}
+	t := transcoder{ctx: ctx, source: r, pages: newPageWriter(output, ending.Identity.First), copies: map[extent]extent{}}
+	t.isDerivable = r.info.Capabilities.Has(chain.CapabilityMeta) &&
+		!slices.ContainsFunc(r.info.Receipt.Provenance, func(run chain.Provenance) bool { return !run.Method.IsStateProven() })
 	if t.fileRows, err = r.readFileRows(); err != nil {
 		return err
 	}
@@ -47,6 +58,7 @@ func (r *Reader) transcode(ctx context.Context, output io.Writer) (err error) {
 }
 
 func (t *transcoder) addLedger(ledger *chain.Ledger, summary Summary) error {
+	_ = t.spans.addLedger(ledger, t.isDerivable, nil) // Only an indexer causes an error.
 	if !t.block.accepts(ledger) {
 		if err := t.finishBlock(); err != nil {
 			return err
@@ -59,7 +71,7 @@ func (t *transcoder) addLedger(ledger *chain.Ledger, summary Summary) error {
 		}
 	}
 	for ; t.copiedCount < len(t.fileRows) && t.fileRows[t.copiedCount].checkpoint <= ledger.Sequence; t.copiedCount++ {
-		if err := t.copyFile(&t.fileRows[t.copiedCount]); err != nil {
+		if err := t.writeFile(&t.fileRows[t.copiedCount], ledger); err != nil {
 			return err
 		}
 	}
@@ -74,18 +86,36 @@ func (t *transcoder) finishBlock() error {
 	return err
 }
 
-func (t *transcoder) copyFile(row *fileRow) error {
-	if row.kind > kindBucket {
+// writeFile writes the file of row, whose checkpoint ends with last.
+func (t *transcoder) writeFile(row *fileRow, last *chain.Ledger) (err error) {
+	stored, start, isDerived := row.extent, t.pages.offset, false
+	switch copied, isCopied := t.copies[stored]; {
+	case row.kind == kindState && t.isDerivable:
+		t.state, _, err = t.source.verifyState(row, last)
+	case row.kind == kindBucket && isCopied:
+		row.extent = copied
 		return nil
+	case row.kind == kindBucket && t.state != nil:
+		isDerived, err = t.writeDerived(row)
+	case row.kind > kindBucket:
+		stored = row.patch
 	}
-	copied, isKnown := t.copies[row.extent]
-	if !isKnown || row.sizeBytes == 0 {
-		copied = extent{offset: t.pages.offset, sizeBytes: row.sizeBytes}
-		if err := CopyBlocks(t.pages, t.source.openExtent(row.extent)); err != nil {
-			return err
-		}
+	if err == nil && !isDerived {
+		err = CopyBlocks(t.pages, t.source.openExtent(stored))
 	}
-	t.copies[row.extent] = copied
-	row.extent = copied
-	return nil
+	if row.setExtent(extent{offset: start, sizeBytes: t.pages.offset - start}); row.kind == kindBucket {
+		t.copies[stored] = row.extent
+	}
+	return err
+}
+
+func (t *transcoder) writeDerived(row *fileRow) (isDerived bool, err error) {
+	if t.spans.findSpan(t.state, row.hash).getContent == nil {
+		return false, nil
+	}
+	bucket := &inlineBucket{ctx: t.ctx, reader: t.source, row: new(*row)}
+	if bucket.sizeBytes, err = bucket.WriteTo(io.Discard); err != nil || bucket.sizeBytes <= maxTrivialBucketBytes {
+		return false, err
+	}
+	return t.spans.writeDerived(t.pages, row, bucket, t.state)
 }

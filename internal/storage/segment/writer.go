@@ -213,7 +213,7 @@ func (w *Writer) addLedger(ledger *chain.Ledger) (isDerivable bool, err error) {
 	w.footer.TransactionCount += uint64(archive.CountResults(ledger.Results))
 	w.ledgerRows = append(w.ledgerRows, ledgerRow{Summary: Summary{CloseTime: header.CloseTime}})
 	w.checkpoint = append(w.checkpoint, *ledger)
-	return !w.options.IsTemporary && w.lastUnproven != ledger.Sequence && header.Version <= maxDerivableProtocol, nil
+	return !w.options.IsTemporary && w.lastUnproven != ledger.Sequence, nil
 }
 
 // scanBatch adds batch to the spans and the index. isDerivable has one element for each ledger.

@@ -23,11 +23,7 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 		return &w.fileRows[len(w.fileRows)-1]
 	}
 	addTask := func(row *fileRow, write func(io.Writer) error) {
-		tasks = append(tasks, task{write: write, setExtent: func(file extent) {
-			if row.kind <= kindBucket {
-				row.extent = file
-			}
-		}})
+		tasks = append(tasks, task{write: write, setExtent: row.setExtent})
 	}
 	addTask(addRow(kindState, chain.Hash{}), func(output io.Writer) error {
 		_, err := output.Write(snapshot.State)
@@ -112,8 +108,7 @@ func (w *Writer) findMergedRow(state *archive.State, bucket chain.Bucket) (_ fil
 // NeedsObject reports whether a stored bucket of sizeBytes has a file of its own.
 func NeedsObject(sizeBytes int64) bool { return sizeBytes > maxDeferredBytes }
 
-// prepareBucket returns the write function of the task that completes row. The bucket is
-// left to its ledgers only if they give its content, so no defect of the meta can lose it. With a nil state it is stored.
+// prepareBucket returns the write function of the task that completes row. With a nil state the bucket is stored.
 func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, state *archive.State) (func(io.Writer) error, error) {
 	if NeedsObject(bucket.SizeBytes()) && w.options.CreateObject != nil {
 		id := ObjectID{Checkpoint: row.checkpoint, Hash: row.hash}
@@ -129,17 +124,10 @@ func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, state *archive
 		return func(io.Writer) error { return write() }, err
 	}
 	return func(output io.Writer) error {
-		var source span
 		if state != nil && bucket.SizeBytes() <= maxDeferredBytes {
 			w.scanning.Wait()
-			source = w.spans.findSpan(state, row.hash)
-		}
-		if source.getContent != nil {
-			derived := fileRow{kind: kindLedgerBucket, checkpoint: row.checkpoint, hash: row.hash}
-			derived.offset, derived.sizeBytes = int64(source.ledgers.First)<<32|int64(source.ledgers.Last), bucket.SizeBytes()
-			if content, err := source.getContent(); err == nil && hasContent(bucket, content) {
-				*row = derived
-				return nil
+			if isDerived, err := w.spans.writeDerived(output, row, bucket, state); isDerived || err != nil {
+				return err
 			}
 		}
 		return writeBucket(output, bucket)
