@@ -4,16 +4,18 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"ledgersync/internal/stellar/chain"
 )
 
 const (
 	// A move starts only while its store has fewer copies in flight than these. Repairs have the other slots.
 	maxMovesInFlight        = maxCopiesInFlight * 3 / 4
 	maxMovesInFlightSyncing = 4
-	// balanceSlack is a difference in segments that is not worth its traffic.
+	// balanceSlack is a difference, in segments of the mean load, that is not worth its traffic.
 	balanceSlack = 8
 	// scanStride is a prime above any number of aligned ranges. Its multiples visit each once, evenly over
-	// history, so that equal counts of segments are about equal bytes although late segments are larger.
+	// history, so that a receiver gets old and new segments alike.
 	scanStride = 2654435761
 )
 
@@ -22,6 +24,17 @@ type balancer struct {
 	// isActive is true from a large deviation of a store from its share until no segment is left to move.
 	isActive bool
 	cursor   uint64
+	// idleCount is the number of aligned ranges that the cursor has passed since a move last started or was in flight.
+	idleCount int
+}
+
+// estimateLoad returns a number that is about proportional to the bytes of a segment. A ledger takes about as many as
+// a transaction. receipt may be nil.
+func estimateLoad(ledgers chain.Range, receipt *chain.Receipt) int64 {
+	if receipt == nil {
+		return int64(ledgers.Count())
+	}
+	return int64(ledgers.Count()) + int64(receipt.TransactionCount)
 }
 
 // SetSyncing sets whether workers are uploading history. Moves then leave them most of the stores' bandwidth.
@@ -54,13 +67,18 @@ func (p *planner) updateReceivers() {
 	for _, g := range p.groups {
 		homeWeight += g.weight
 	}
+	p.meanLoad = max(1, float64(p.load)/float64(max(p.fullCount, 1)))
 	p.segmentsPerWeight = float64(p.fullCount) / float64(max(homeWeight, 1))
 }
 
-// computeExcess returns how many full segments g has beyond its share.
-func (p *planner) computeExcess(g *group) float64 {
-	return float64(g.fullCount) - p.segmentsPerWeight*float64(cmp.Or(g.weight, g.uploadWeight))
+// countSegments returns the load of g in segments of the mean load, which is the unit of shares and excesses too.
+func (p *planner) countSegments(g *group) float64 { return float64(g.load) / p.meanLoad }
+
+func (p *planner) computeShare(g *group) float64 {
+	return p.segmentsPerWeight * float64(cmp.Or(g.weight, g.uploadWeight))
 }
+
+func (p *planner) computeExcess(g *group) float64 { return p.countSegments(g) - p.computeShare(g) }
 
 // canJoin reports whether each store of g holds segment or satisfies canReceive.
 func (g *group) canJoin(segment *Segment, canReceive func(*Store) bool) bool {
@@ -78,9 +96,9 @@ func (p *planner) assignGroup(segment *Segment, canReceive func(*Store) bool) {
 	if segment.group != nil && segment.group.canJoin(segment, canReceive) {
 		return
 	}
-	p.setGroup(segment, nil)
+	segment.setGroup(nil)
 	if held := segment.findHeldGroup(); held != nil && held.canJoin(segment, canReceive) {
-		p.setGroup(segment, held)
+		segment.setGroup(held)
 		return
 	}
 	var best *group
@@ -89,15 +107,14 @@ func (p *planner) assignGroup(segment *Segment, canReceive func(*Store) bool) {
 		if !g.canJoin(segment, canReceive) {
 			continue
 		}
-		share := float64(g.fullCount) - p.computeExcess(g)
-		isOverfull := float64(g.fullCount) > share*1.1+1
-		rank := [...]float64{rankLast(isOverfull), rankLast(g.weight == 0), float64(g.countMissing(segment)), float64(g.fullCount) / (share + 1)}
+		count, share := p.countSegments(g), p.computeShare(g)
+		rank := [...]float64{rankLast(count > share*1.1+1), rankLast(g.weight == 0), float64(g.countMissing(segment)), count / (share + 1)}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best = g
 			bestRank = rank
 		}
 	}
-	p.setGroup(segment, best)
+	segment.setGroup(best)
 }
 
 // rankLast is an element of a rank that sorts those with the property after the others.
@@ -146,7 +163,7 @@ func (p *planner) isUnbalanced(groups []*group) bool {
 	counts, excesses := map[*Store]float64{}, map[*Store]float64{}
 	for _, g := range groups {
 		for _, store := range g.stores {
-			counts[store] += float64(g.fullCount)
+			counts[store] += p.countSegments(g)
 			excesses[store] += p.computeExcess(g)
 		}
 	}
@@ -167,16 +184,16 @@ func (g *group) lacksSpace() bool {
 	return slices.ContainsFunc(g.stores, func(store *Store) bool { return !store.hasSpace() })
 }
 
-// isWorthMoving reports whether a segment of source belongs in target, to free a disk or to even the shares.
-func (p *planner) isWorthMoving(source, target *group) bool {
-	if source.fullCount == 0 {
+// isWorthMoving reports whether a segment of source with the given load belongs in target, to free a disk or to even the shares.
+func (p *planner) isWorthMoving(source, target *group, load float64) bool {
+	if source.load == 0 {
 		return false
 	}
 	if slices.ContainsFunc(source.stores, func(store *Store) bool { return !store.hasSpace() && !target.hasStore(store) }) {
 		return true
 	}
 	sourceExcess, targetExcess := p.computeExcess(source), p.computeExcess(target)
-	return p.balancer.isActive && sourceExcess > 0 && targetExcess < 0 && sourceExcess-targetExcess > 1.01
+	return p.balancer.isActive && sourceExcess > 0 && targetExcess < 0 && sourceExcess-targetExcess > 1.01*max(1, load/p.meanLoad)
 }
 
 // listTargets returns the groups to which segments of source should move. Those that need the fewest copies exclude the others.
@@ -188,7 +205,7 @@ func (p *planner) listTargets(source *group, groups []*group, isOpen map[*Store]
 	for _, target := range groups {
 		added := slices.DeleteFunc(slices.Clone(target.stores), source.hasStore)
 		isBlocked := slices.ContainsFunc(added, func(store *Store) bool { return !isOpen[store] })
-		if isBlocked || len(added) > minCopyCount || !p.isWorthMoving(source, target) {
+		if isBlocked || len(added) > minCopyCount || !p.isWorthMoving(source, target, 0) {
 			continue
 		}
 		if len(added) < minCopyCount {
@@ -221,12 +238,17 @@ func (p *planner) balanceGroups() {
 			targets[source] = listed
 		}
 	}
-	if len(targets) == 0 {
-		p.balancer.isActive = false
+	if slices.ContainsFunc(p.stores, func(store *Store) bool { return len(store.copies) > 0 }) {
+		p.balancer.idleCount = 0
+	}
+	// The segments that are left may all be larger than the differences.
+	if len(targets) == 0 || p.balancer.idleCount > len(p.ranges) {
+		p.balancer = balancer{cursor: p.balancer.cursor}
 		return
 	}
 	for range min(len(p.ranges), maxPlannedRanges) {
 		p.balancer.cursor++
+		p.balancer.idleCount++
 		index := int(p.balancer.cursor % uint64(len(p.ranges)) * scanStride % uint64(len(p.ranges)))
 		segment := p.GetSegment(p.size.Range(index))
 		if segment != nil && len(targets[segment.group]) > 0 {
@@ -244,12 +266,13 @@ func (p *planner) moveSegment(index int, segment *Segment, targets []*group) {
 	var best *group
 	for _, target := range targets {
 		isFree := target.canJoin(segment, func(store *Store) bool { return p.hasMoveSlot(store) && p.hasSpareSpace(store) })
-		if isFree && p.isWorthMoving(segment.group, target) && (best == nil || p.computeExcess(target) < p.computeExcess(best)) {
+		isEligible := isFree && p.isWorthMoving(segment.group, target, float64(segment.load))
+		if isEligible && (best == nil || p.computeExcess(target) < p.computeExcess(best)) {
 			best = target
 		}
 	}
 	if best != nil {
-		p.setGroup(segment, best)
+		segment.setGroup(best)
 		p.unsettled.AddInt(index)
 		p.uncounted.AddInt(index)
 		p.planMove(index, segment)

@@ -22,7 +22,9 @@ type testNode struct {
 	// capacities holds the size of each store's disk in segments.
 	capacities map[*Store]int
 	failing    *Store
-	pending    []Action
+	// getTransactionCount, unless it is nil, gives the size of the segment with an index.
+	getTransactionCount func(index int) int
+	pending             []Action
 	// copyCount counts the copies that have succeeded, and attemptCount all.
 	copyCount, attemptCount int
 	// maxReceiverCount is the most stores that have copied in one step.
@@ -68,7 +70,13 @@ func (n *testNode) upload(count int) {
 
 func (n *testNode) addSegment(holders ...*Store) {
 	ledgers := n.size.Range(len(n.ranges))
-	addCopies(n.Table, ledgers, holders...)
+	receipt := &chain.Receipt{Range: ledgers}
+	if n.getTransactionCount != nil {
+		receipt.TransactionCount = uint64(n.getTransactionCount(len(n.ranges)))
+	}
+	for _, store := range holders {
+		n.AddCopy(startTime, store, ledgers, receipt)
+	}
 	n.SetReported(ledgers.Last)
 	n.reportUsage()
 }
@@ -86,7 +94,7 @@ func (n *testNode) step() {
 		case action.Kind == Copy:
 			n.copyCount++
 			receivers[action.Store] = true
-			addCopies(n.Table, action.Range, action.Store)
+			n.AddCopy(n.now, action.Store, action.Range, nil)
 		}
 	}
 	n.maxReceiverCount = max(n.maxReceiverCount, len(receivers))
@@ -166,6 +174,33 @@ func TestAddedStoresFillAtOnceFromEveryPartOfHistory(t *testing.T) {
 		if slices.Min(quarterCounts[:]) < added.SegmentCount/6 {
 			t.Errorf("%+v: expected segments from each quarter of history, actual %v", test, quarterCounts)
 		}
+	}
+}
+
+func TestStoresThatAreAddedInTurnGetEqualBytesWithoutRepeatedMoves(t *testing.T) {
+	n := newTestNode(t, 4, 3)
+	n.getTransactionCount = func(index int) int { return index * index }
+	n.upload(800)
+	for range 8 {
+		n.addStores(1, 1e6)
+		n.Plan(n.now, n.reported)
+		for _, store := range n.stores {
+			clear(store.copies) // Its copies have not begun.
+		}
+	}
+	n.settle()
+	n.requirePlaced()
+	for _, store := range n.stores {
+		var load int64
+		for _, ledgers := range n.ListCopies(store) {
+			load += n.GetSegment(ledgers).load
+		}
+		if share := 2 * n.load / 12; load < share*7/8 || load > share*9/8 {
+			t.Errorf("load of %s: expected about %d, actual %d", store.Name, share, load)
+		}
+	}
+	if minCount := 2 * 800 * 8 / 12; n.copyCount > minCount*5/4 {
+		t.Errorf("copies: expected about %d, actual %d", minCount, n.copyCount)
 	}
 }
 
@@ -263,6 +298,14 @@ func TestPlacementFollowsCapacity(t *testing.T) {
 			t.Errorf("segments of %s: expected about %d, actual %d", store.Name, share, store.SegmentCount)
 		}
 	}
+}
+
+func TestNearlyEmptyDisksOfAnySizeGetEqualShares(t *testing.T) {
+	n := newTestNode(t, 2, 0)
+	n.addStores(2, 10_000)
+	n.upload(400)
+	n.settle()
+	n.requirePlaced(n.stores...)
 }
 
 func TestSegmentsLeaveADiskThatSomethingElseFills(t *testing.T) {

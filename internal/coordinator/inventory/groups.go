@@ -17,6 +17,9 @@ const (
 	maxLevel          = 6 * levelsPerDoubling
 	// levelHysteresis is how far the capacity must be from the present level to change it. Free space fluctuates.
 	levelHysteresis = 0.8
+	// ampleCapacityFactor times the bytes of all stores is a capacity beyond which more gains a store no
+	// weight. Nearly empty disks then share the work equally, whatever their sizes.
+	ampleCapacityFactor = 8
 )
 
 // group is a replica group. It is a home group, in which segments stay, or a temporary one, which takes new
@@ -25,8 +28,8 @@ type group struct {
 	stores []*Store
 	// weight is 0 for a temporary group, and uploadWeight for a home group with a store that is not writable.
 	weight, uploadWeight int
-	// fullCount is the number of full segments whose Segment.group this is.
-	fullCount int
+	// load is the sum of the loads of the segments whose Segment.group this is.
+	load int64
 }
 
 // groupPlan is the result of placement.PlanGroups, with its input.
@@ -96,7 +99,11 @@ func (p *groupPlan) hasInput(stores []placement.Store, replicas int) bool {
 
 // updateLevels follows the capacities of the connected stores.
 func (t *Table) updateLevels() {
-	getCapacity := func(store *Store) float64 { return float64(store.StoredBytes) + float64(store.FreeBytes) }
+	var ampleBytes float64
+	for _, store := range t.stores {
+		ampleBytes += ampleCapacityFactor * float64(store.StoredBytes)
+	}
+	getCapacity := func(store *Store) float64 { return min(float64(store.StoredBytes)+float64(store.FreeBytes), ampleBytes) }
 	var capacities []float64
 	for _, store := range t.stores {
 		if store.hasConnected && getCapacity(store) > 0 {
@@ -158,10 +165,11 @@ func (t *Table) rebuildGroups() {
 	}
 	for _, segments := range t.ranges {
 		for _, segment := range segments {
-			if segment.group != nil && segment.group.stores == nil {
-				t.setGroup(segment, nil)
+			// The shares have changed, so a segment whose copies have not begun chooses again.
+			if g := segment.group; g != nil && (g.stores == nil || !segment.isPlaced() && !g.isCopying(segment)) {
+				segment.setGroup(nil)
 			}
-			t.preferHeldGroup(segment)
+			segment.preferHeldGroup()
 		}
 	}
 	t.markPlacementChanged()
@@ -176,7 +184,7 @@ func (t *Table) addGroup(key string, stores []*Store, previous map[string]*group
 	if g == nil {
 		g = new(group)
 	}
-	*g = group{stores: stores, fullCount: g.fullCount}
+	*g = group{stores: stores, load: g.load}
 	t.groups = append(t.groups, g)
 	t.groupsByKey[key] = g
 	for _, store := range stores {
@@ -191,26 +199,24 @@ func (t *Table) markPlacementChanged() {
 	}
 }
 
-// setGroup sets the group in which segment is or will be. g may be nil.
-func (t *Table) setGroup(segment *Segment, g *group) {
-	if t.size.IsFull(segment.Range) {
-		if segment.group != nil {
-			segment.group.fullCount--
-		}
-		if g != nil {
-			g.fullCount++
-		}
+// setGroup sets the group in which the segment is or will be. g may be nil.
+func (s *Segment) setGroup(g *group) {
+	if s.group != nil {
+		s.group.load -= s.load
 	}
-	segment.group = g
+	if g != nil {
+		g.load += s.load
+	}
+	s.group = g
 }
 
-// preferHeldGroup ends the move or the repair of segment if another group holds it already.
-func (t *Table) preferHeldGroup(segment *Segment) {
-	if segment.isPlaced() {
+// preferHeldGroup ends the move or the repair of the segment if another group holds it already.
+func (s *Segment) preferHeldGroup() {
+	if s.isPlaced() {
 		return
 	}
-	if held := segment.findHeldGroup(); held != nil {
-		t.setGroup(segment, held)
+	if held := s.findHeldGroup(); held != nil {
+		s.setGroup(held)
 	}
 }
 
@@ -234,6 +240,10 @@ func (g *group) countMissing(segment *Segment) (count int) {
 		}
 	}
 	return count
+}
+
+func (g *group) isCopying(segment *Segment) bool {
+	return slices.ContainsFunc(g.stores, func(store *Store) bool { return store.isCopying(segment.Range) })
 }
 
 // hasStore is false for a nil g.

@@ -70,6 +70,7 @@ type planner struct {
 	watermark             chain.Sequence
 	copies, verifications []Action
 	meanSegmentBytes      uint64
+	meanLoad              float64
 	// segmentsPerWeight gives a group's share of the full segments.
 	segmentsPerWeight float64
 }

@@ -80,7 +80,9 @@ type Segment struct {
 	HasKnownOrigin bool
 
 	// group is the replica group that holds the segment or is copying it, or nil.
-	group     *group
+	group *group
+	// load is that of estimateLoad, or 0 for a short segment.
+	load      int64
 	holders   []*Store
 	unmarked  []*Store // the holders that wait for MarkStitched
 	addedTime time.Time
@@ -99,8 +101,9 @@ type Table struct {
 	reported     chain.Sequence
 	stores       []*Store
 	ranges       [][]*Segment // by index of the aligned range; ascending by first, then last ledger
-	// fullCount is the number of full segments.
+	// fullCount is the number of full segments, and load the sum of their loads.
 	fullCount int
+	load      int64
 	isSyncing bool
 
 	// home is planned for the stores that are expected to stay, and upload from it for those that are writable now.
@@ -265,8 +268,11 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	}
 	offset, found := t.findSegment(ledgers)
 	if !found {
-		t.ranges[index] = slices.Insert(t.ranges[index], offset, &Segment{Range: ledgers, addedTime: now})
+		added := &Segment{Range: ledgers, addedTime: now}
+		t.ranges[index] = slices.Insert(t.ranges[index], offset, added)
 		if t.size.IsFull(ledgers) {
+			added.load = estimateLoad(ledgers, receipt)
+			t.load += added.load
 			t.fullCount++
 		}
 	}
@@ -296,7 +302,7 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 		t.markChanged(index)
 		// An upload, a returning store or the substitute for a failing one may make the planned copies needless.
 		if !isCopied || !segment.group.hasStore(store) {
-			t.preferHeldGroup(segment)
+			segment.preferHeldGroup()
 		}
 	}
 	return true
@@ -322,8 +328,9 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 		store.fullCount--
 	}
 	if len(segment.holders) == 0 {
-		t.setGroup(segment, nil)
+		segment.setGroup(nil)
 		if t.size.IsFull(ledgers) {
+			t.load -= segment.load
 			t.fullCount--
 		}
 		t.ranges[index] = slices.Delete(t.ranges[index], offset, offset+1)
