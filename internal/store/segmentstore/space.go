@@ -50,12 +50,22 @@ func (s *Store) GetSpace() Space {
 				FullError: fmt.Errorf("the disk of %s does not respond, and uploads resume once it does: %w", s.options.Directory, blockage)}
 		}
 	}
+	// The leader sends no uploads to a store with little space, so a failed one cannot be the only sign.
+	if err == nil && freeBytes < reservedBytes && !s.isFull() {
+		_ = s.markFull(0, fmt.Errorf("%s free", humanize.IBytes(freeBytes))) // It is returned below.
+	}
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
 	if err == nil && freeBytes >= s.computeRequiredBytes(s.space.refusedBytes) && time.Since(s.space.fullSince) >= minFullDuration {
 		s.space.fullError = nil
 	}
 	return Space{FreeBytes: freeBytes, FullError: s.space.fullError, FullSince: s.space.fullSince}
+}
+
+func (s *Store) isFull() bool {
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	return s.space.fullError != nil
 }
 
 // computeRequiredBytes returns the free space from which a file of sizeBytes may be written.

@@ -34,6 +34,16 @@ func TestUploadsLeaveSpaceForTheNextIndexMerge(t *testing.T) {
 	}
 }
 
+func TestFullDiskIsReportedWithoutAnUpload(t *testing.T) {
+	fileSystem := memfs.New()
+	s := openTestStore(t, fileSystem, protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64})
+	defer s.Close()
+	fileSystem.SetCapacity(0)
+	if err := s.GetSpace().FullError; !errors.Is(err, storeclient.ErrDiskFull) {
+		t.Fatalf("expected ErrDiskFull, actual %v", err)
+	}
+}
+
 func TestObjectThatDoesNotFitIsRefusedBeforeItIsWritten(t *testing.T) {
 	const spareBytes = 1 << 20
 	fileSystem := memfs.New()
