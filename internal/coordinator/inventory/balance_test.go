@@ -91,7 +91,7 @@ func (n *testNode) step() {
 		case action.Kind == Copy && action.Store == n.failing:
 			n.attemptCount++
 			n.EndCopy(n.now, action.Store, action.Range)
-		case action.Kind == Copy:
+		case action.Kind == Copy && action.Store.isCopying(action.Range):
 			n.copyCount++
 			receivers[action.Store] = true
 			n.AddCopy(n.now, action.Store, action.Range, nil)
@@ -264,11 +264,30 @@ func TestDrainOfMostStoresFillsAllOthersAtOnce(t *testing.T) {
 	for _, store := range n.stores[6:] {
 		n.SetUsage(store, true, false)
 		missingCount += store.SegmentCount
+		n.pending = append(n.pending, n.Plan(n.now, n.reported)...)
 	}
 	n.settle()
 	n.requirePlaced(n.stores[:6]...)
 	if n.copyCount > missingCount*5/4 || n.maxReceiverCount != 6 || !n.IsDispensable(n.stores[15]) {
 		t.Fatalf("expected about %d copies to 6 stores at once, actual %d to %d", missingCount, n.copyCount, n.maxReceiverCount)
+	}
+}
+
+func TestDrainedStoreStaysWhileTheOtherCopiesShareAZone(t *testing.T) {
+	n := newTestNode(t, 4, 2)
+	n.SetUsage(n.stores[1], true, false)
+	n.addSegment(n.stores[:3]...)
+	n.failing = n.stores[3]
+	for range 3 {
+		n.step()
+	}
+	if n.IsDispensable(n.stores[1]) {
+		t.Fatal("expected the only copy in zone-1 to be needed")
+	}
+	n.failing = nil
+	n.now = n.now.Add(maxCopyBackoff)
+	if n.settle(); !n.IsDispensable(n.stores[1]) {
+		t.Fatal("expected the store to be dispensable after the move")
 	}
 }
 

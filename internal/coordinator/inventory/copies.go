@@ -119,7 +119,13 @@ func (t *Table) AwaitsCopy(store *Store, ledgers chain.Range) bool {
 	if segment == nil || store.Draining {
 		return false
 	}
-	return segment.countCopies().retained < t.replicas || segment.group.hasStore(store) && !segment.isPlaced()
+	if segment.group.hasStore(store) && !segment.isPlaced() {
+		return true
+	}
+	// While a draining store still has the segment, a copy for a dissolved group is not worth the second move that would follow.
+	counts := segment.countCopies()
+	isObsolete := counts.readable >= t.replicas && segment.hasLostGroup
+	return counts.retained < t.replicas && !isObsolete
 }
 
 // reviseCopies frees the slots of failed copies, and cancels the copies that are no longer needed.

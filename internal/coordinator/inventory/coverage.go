@@ -164,5 +164,17 @@ func (t *Table) IsDispensable(store *Store) bool {
 			return false
 		}
 	}
-	return true
+	return !t.isNeededForZones(store)
+}
+
+// isNeededForZones reports whether store has a segment whose other copies share a zone until a move that is under way has ended.
+func (t *Table) isNeededForZones(store *Store) bool {
+	for index := range roaring.Values(&t.counts.sharingZone) {
+		if slices.ContainsFunc(t.ranges[index], func(segment *Segment) bool {
+			return slices.Contains(segment.holders, store) && segment.group != nil && !segment.isPlaced()
+		}) {
+			return true
+		}
+	}
+	return false
 }

@@ -103,7 +103,9 @@ func (t *Table) updateLevels() {
 	for _, store := range t.stores {
 		ampleBytes += ampleCapacityFactor * float64(store.StoredBytes)
 	}
-	getCapacity := func(store *Store) float64 { return min(float64(store.StoredBytes)+float64(store.FreeBytes), ampleBytes) }
+	getCapacity := func(store *Store) float64 {
+		return min(float64(store.StoredBytes)+float64(store.FreeBytes), ampleBytes)
+	}
 	var capacities []float64
 	for _, store := range t.stores {
 		if store.hasConnected && getCapacity(store) > 0 {
@@ -168,6 +170,7 @@ func (t *Table) rebuildGroups() {
 			// The shares have changed, so a segment whose copies have not begun chooses again.
 			if g := segment.group; g != nil && (g.stores == nil || !segment.isPlaced() && !g.isCopying(segment)) {
 				segment.setGroup(nil)
+				segment.hasLostGroup = true
 			}
 			segment.preferHeldGroup()
 		}
@@ -208,6 +211,7 @@ func (s *Segment) setGroup(g *group) {
 		g.load += s.load
 	}
 	s.group = g
+	s.hasLostGroup = false
 }
 
 // preferHeldGroup ends the move or the repair of the segment if another group holds it already.

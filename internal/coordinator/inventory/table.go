@@ -81,6 +81,8 @@ type Segment struct {
 
 	// group is the replica group that holds the segment or is copying it, or nil.
 	group *group
+	// hasLostGroup is true from the dissolution of group until the segment is given another.
+	hasLostGroup bool
 	// load is that of estimateLoad, or 0 for a short segment.
 	load      int64
 	holders   []*Store
