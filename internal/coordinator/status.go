@@ -103,6 +103,7 @@ func (l *leader) buildWatermarkReply(now time.Time) *protocol.WatermarkReply {
 	}
 	if ranges := l.prefix.listUnavailableRanges(l.reported.Ledger, 1); len(ranges) > 0 {
 		reply.NotCurrent = fmt.Sprintf("state is %s: no connected store has ledgers %s", protocol.StateRepairing, ranges[0])
+		reply.HasOnlyGap = !reply.Following || l.tip.describeDoubt(now) == ""
 	}
 	return reply
 }

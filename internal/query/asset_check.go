@@ -72,7 +72,7 @@ func (h *Handler) checkAccountAsset(ctx context.Context, account [32]byte, asset
 	if !asset.IsIssued() {
 		return h.checkAsset(ctx, asset, asOf)
 	}
-	found, err := h.findBalanceEntries(ctx, [][32]byte{account}, asOf)
+	found, err := h.findBalanceEntriesSince(ctx, [][32]byte{account}, 1, asOf)
 	if err != nil {
 		return err
 	}

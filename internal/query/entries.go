@@ -97,10 +97,19 @@ func (h *Handler) findGenesisEntry(ledgerKey []byte) ([]byte, error) {
 	return *root, nil
 }
 
-// searchNewest is Backend.SearchNewest in parallel batches, each of which has neighboring keys.
+// searchNewest is Backend.SearchNewest for any number of key sets.
 func (h *Handler) searchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error) {
+	return searchInBatches(ctx, keySets, func(ctx context.Context, batch []index.KeySet) (map[index.Key]chain.Sequence, error) {
+		return h.backend.SearchNewest(ctx, batch, asOf)
+	})
+}
+
+// searchInBatches calls search in parallel for batches, each of which has neighboring keys, and merges the results.
+func searchInBatches(ctx context.Context, keySets []index.KeySet,
+	search func(context.Context, []index.KeySet) (map[index.Key]chain.Sequence, error),
+) (map[index.Key]chain.Sequence, error) {
 	if len(keySets) <= searchBatchSize {
-		return h.backend.SearchNewest(ctx, keySets, asOf)
+		return search(ctx, keySets)
 	}
 	keySets = slices.SortedFunc(slices.Values(keySets), func(a, b index.KeySet) int { return cmp.Compare(a.Key.Prefix, b.Key.Prefix) })
 	var mutex sync.Mutex
@@ -112,7 +121,7 @@ func (h *Handler) searchNewest(ctx context.Context, keySets []index.KeySet, asOf
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			found, err := h.backend.SearchNewest(ctx, batch, asOf)
+			found, err := search(ctx, batch)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if maps.Copy(newest, found); len(newest) > maxEntriesPerRequest {
@@ -158,8 +167,35 @@ func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.S
 }
 
 // findBalanceEntries returns, for each account, its entry and then each trust line
-// that it has had, as they are after ledger asOf.
+// that it has had, as they are after ledger asOf. It may omit those that were removed before a gap.
 func (h *Handler) findBalanceEntries(ctx context.Context, accounts [][32]byte, asOf chain.Sequence) (map[[32]byte][]entryVersion, error) {
+	return h.findBalanceEntriesSince(ctx, accounts, asOf, asOf)
+}
+
+// findBalanceEntriesSince is findBalanceEntries, but omits no trust line that was removed from ledger since on.
+func (h *Handler) findBalanceEntriesSince(ctx context.Context, accounts [][32]byte, since, asOf chain.Sequence,
+) (map[[32]byte][]entryVersion, error) {
+	var gap chain.Sequence
+	found, err := h.readBalanceEntries(ctx, accounts, asOf, func(keySets []index.KeySet) (newest map[index.Key]chain.Sequence, err error) {
+		newest, gap, err = h.searchNewestAfterGap(ctx, keySets, asOf)
+		return newest, err
+	})
+	isComplete := gap < max(since, 1)
+	for i := 0; err == nil && gap > 0 && isComplete && i < len(accounts); i++ {
+		isComplete, err = h.hasAllSubentries(ctx, accounts[i], found[accounts[i]], gap, asOf)
+	}
+	if err != nil || isComplete {
+		return found, err
+	}
+	return h.readBalanceEntries(ctx, accounts, asOf, func(keySets []index.KeySet) (map[index.Key]chain.Sequence, error) {
+		return h.searchNewest(ctx, keySets, asOf)
+	})
+}
+
+// readBalanceEntries is findBalanceEntries for the changes that search finds.
+func (h *Handler) readBalanceEntries(ctx context.Context, accounts [][32]byte, asOf chain.Sequence,
+	search func([]index.KeySet) (map[index.Key]chain.Sequence, error),
+) (map[[32]byte][]entryVersion, error) {
 	found := make(map[[32]byte][]entryVersion, len(accounts))
 	keySets, owners := make([]index.KeySet, 0, 2*len(accounts)), make(map[uint64][][32]byte, 2*len(accounts))
 	for _, account := range accounts {
@@ -172,7 +208,7 @@ func (h *Handler) findBalanceEntries(ctx context.Context, accounts [][32]byte, a
 			}
 		}
 	}
-	newest, err := h.searchNewest(ctx, keySets, asOf)
+	newest, err := search(keySets)
 	if err != nil {
 		return nil, err
 	}

@@ -38,6 +38,8 @@ const (
 	defaultMaxPageBytes   = 16 << 20
 	// maxReadyLagLedgers is how far a following node may be behind the tip for /readyz to succeed.
 	maxReadyLagLedgers = 12
+	// maxRepairLagLedgers, a day, replaces it while a gap stops the watermark. It tells a repair from a first sync.
+	maxRepairLagLedgers = 17_280
 
 	maxRequestBodyBytes = 512 << 10
 	maxRequestURIBytes  = 4 << 10
@@ -74,7 +76,9 @@ type Backend interface {
 	SearchLedgers(ctx context.Context, key index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error]
 	SearchUnion(ctx context.Context, keys []index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error]
 	SearchMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) ([]index.Candidate, uint64, error)
+	CountMembers(ctx context.Context, list index.List, within chain.Range) (int, error)
 	ReadMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) ([]reader.EntryVersion, uint64, error)
+	SearchNewestAfterGap(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, chain.Sequence, error)
 	SearchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error)
 	ReadBalances(ctx context.Context, selections []reader.BalanceSelection) ([]reader.EntryVersion, error)
 	SearchHolders(ctx context.Context, asset ledgerview.Asset, after index.Holder, asOf chain.Sequence, limit int) ([]index.Holder, error)
@@ -113,6 +117,8 @@ type Handler struct {
 	knownAccounts *lru.Cache[[32]byte, struct{}]
 	feeStats      atomic.Pointer[sdkhorizon.FeeStats] // of the latest request
 
+	// limiters has an *admission.Limiter for each class of requests, so that costly ones do not exclude cheap ones.
+	limiters                                       sync.Map
 	memory, streamMemory, bodyMemory, parserMemory *admission.Budget
 }
 

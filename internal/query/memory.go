@@ -72,6 +72,11 @@ type attempt struct {
 	grant *admission.Grant // nil for costOfStatus, and after the end
 	// neededBytes is not 0 if the attempt has outgrown its grant. The next one waits for that much.
 	neededBytes int64
+	// permit is nil for an attempt that is not limited, and after the end.
+	permit *admission.Permit
+	// suspensionCount is the number of its waits that have released the grant, which was of suspendedBytes.
+	suspensionCount int
+	suspendedBytes  int64
 }
 
 type attemptKey struct{}
@@ -104,6 +109,9 @@ func (a *attempt) releaseGrant() {
 	defer a.mutex.Unlock()
 	a.grant.Release()
 	a.grant = nil
+	a.suspendedBytes = 0
+	a.permit.Release()
+	a.permit = nil
 }
 
 // produce appends the output of write to the reply. It calls write again, with more memory or once the client has read a
@@ -118,10 +126,14 @@ func (w *replyWriter) produce(ctx context.Context, cost memoryCost, write func(c
 			ctx = w.request.Context()
 		}
 		current := &attempt{handler: w.handler, cost: cost, inputs: inputs}
-		err := current.acquireGrant(ctx, minBytes)
+		err := current.acquirePermit(w.sentBytes > 0 || minBytes > 0)
+		if err == nil {
+			err = current.acquireGrant(ctx, minBytes)
+		}
 		if err == nil {
 			err = w.runAttempt(ctx, current, write)
 		}
+		current.releaseGrant()
 		cost = current.cost
 		minBytes = max(minBytes, current.neededBytes)
 		switch {
@@ -146,12 +158,12 @@ func (w *replyWriter) produce(ctx context.Context, cost memoryCost, write func(c
 func (w *replyWriter) runAttempt(ctx context.Context, current *attempt, write func(context.Context) error) error {
 	defer w.waitForClient()
 	defer current.releaseGrant()
-	untimedContext, cancel := context.WithCancel(context.WithValue(w.request.Context(), attemptKey{}, current))
+	untimedContext, cancel := context.WithCancel(current.bindContext(w.request.Context()))
 	defer cancel()
 	current.untimedContext = untimedContext
 	w.isUnbuffered = current.cost == costOfStatus || current.cost.isStream
 	w.startAttempt()
-	return write(context.WithValue(ctx, attemptKey{}, current))
+	return write(current.bindContext(ctx))
 }
 
 // continueAsStream moves the request of ctx to the budget of streams. If it must wait for that, it fails, and is called again there.

@@ -101,6 +101,8 @@ type nodeOptions struct {
 	watermark chain.Sequence // for a source that is not the default
 	isEmpty   bool           // the watermark is 0
 	hasNoMeta bool
+	// missingLedger, if not 0, is in a segment that the store lacks.
+	missingLedger chain.Sequence
 	// wrapBackend, if set, puts a faulty backend between the store and the API.
 	wrapBackend func(query.Backend) query.Backend
 }
@@ -160,6 +162,9 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 	uploader.StallTimeout = time.Minute
 	defer uploader.Close()
 	for index := range segmentSize.Index(node.GetRange().Last) + 1 {
+		if segmentSize.Range(index).Contains(options.missingLedger) {
+			continue
+		}
 		content := node.WriteSegment(t, segmentSize.Range(index))
 		requireNoError(t, uploader.UploadSegment(t.Context(), storeListener.Addr().String(), bytes.NewReader(content), int64(len(content)), nil))
 	}

@@ -98,7 +98,10 @@ func (h *Handler) serveRPC(output http.ResponseWriter, httpRequest *http.Request
 		} else if startJSON(writer, http.StatusOK); body.isBatch {
 			writer.appendText("[")
 		}
-		h.serveRPCMethod(ctx, writer, request)
+		if err := h.serveRPCMethod(ctx, writer, request); errors.Is(err, errOverloaded) && !body.isBatch {
+			writer.Header().Set("Retry-After", "1")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
 	}
 	if responseCount == 0 {
 		writer.WriteHeader(http.StatusNoContent)
@@ -108,8 +111,8 @@ func (h *Handler) serveRPC(output http.ResponseWriter, httpRequest *http.Request
 	writer.finish(writer.sendErr)
 }
 
-// serveRPCMethod writes one response.
-func (h *Handler) serveRPCMethod(ctx context.Context, writer *replyWriter, request *jrpc2.ParsedRequest) {
+// serveRPCMethod writes one response, and returns the error that it has.
+func (h *Handler) serveRPCMethod(ctx context.Context, writer *replyWriter, request *jrpc2.ParsedRequest) error {
 	var id json.RawMessage
 	if request.ID != "" {
 		id = json.RawMessage(request.ID)
@@ -149,6 +152,7 @@ func (h *Handler) serveRPCMethod(ctx context.Context, writer *replyWriter, reque
 		encoded, _ := jsonreply.Marshal(rpcResponse{Version: jrpc2.Version, ID: id, Error: convertToRPCError(err)})
 		writer.appendText(string(encoded) + "\n")
 	}
+	return err
 }
 
 // convertToRPCError puts the code of the /v1/ API in the data of an error that has one.

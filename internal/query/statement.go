@@ -150,7 +150,7 @@ func (h *Handler) resolveStatementRange(ctx context.Context, from, to ledgerBoun
 // There are no closing rows if the account has not been created by then.
 func (h *Handler) findBalanceRows(ctx context.Context, request *statementRequest, rowType movement.Type, sequence chain.Sequence,
 	assets []ledgerview.Asset) (rows []statement.Row, err error) {
-	found, err := h.findBalanceEntries(ctx, [][32]byte{request.account.Key}, sequence)
+	found, err := h.findBalanceEntriesSince(ctx, [][32]byte{request.account.Key}, request.ledgers.First, sequence)
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,8 @@ func (h *Handler) getReadiness(ctx context.Context, _ *http.Request) (any, error
 		// The probe needs no token, and the cause may name internal addresses.
 		return nil, newUnavailableError("no coordinator quorum confirmed the watermark")
 	}
-	if lag := describeLag(&reply); lag != "" {
+	isServingAroundGap := reply.HasOnlyGap && reply.Target <= reply.Watermark.Ledger+maxRepairLagLedgers
+	if lag := describeLag(&reply); lag != "" && !isServingAroundGap {
 		return nil, newUnavailableError("%s", lag)
 	}
 	return probeReply{"ready"}, nil
@@ -71,7 +72,7 @@ type watermarkReply struct {
 	Ledger    chain.Sequence `json:"ledger"`
 	ClosedAt  *string        `json:"closed_at"` // nil below firstClosedLedger
 	Following bool           `json:"following"`
-	// Warning has the conditions of /readyz.
+	// Warning has the conditions of /readyz, and also names a gap.
 	Warning *string `json:"warning"`
 }
 

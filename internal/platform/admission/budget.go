@@ -1,4 +1,4 @@
-// Package admission shares one memory budget among requests.
+// Package admission shares a memory budget among requests, and refuses those that exceed the throughput.
 package admission
 
 import (
@@ -124,6 +124,13 @@ func (b *Budget) admitWaiting() {
 		element = element.Next()
 		b.admit(g)
 	}
+}
+
+// GetSizeBytes returns the memory that the grant holds.
+func (g *Grant) GetSizeBytes() int64 {
+	g.budget.mutex.Lock()
+	defer g.budget.mutex.Unlock()
+	return g.sizeBytes
 }
 
 // TryGrow raises the grant to at least sizeBytes, unless the request would have to wait for them.

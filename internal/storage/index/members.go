@@ -50,7 +50,7 @@ type Candidate struct {
 	MaxLiveCount int
 }
 
-// ListCandidates returns the members of list with more creations than removals. p must have the events of every ledger up to the searched one.
+// ListCandidates returns the members of list with more creations than removals. p must have the events of every searched ledger.
 func (p *MemberPage) ListCandidates(list List) (candidates []Candidate) {
 	for events := p.Events; len(events) > 0; {
 		candidate, isRepeated := Candidate{Member: events[0].Member}, false
@@ -77,19 +77,19 @@ func (p *MemberPage) ListCandidates(list List) (candidates []Candidate) {
 	return candidates
 }
 
-// SearchMembers returns the events in covered ledgers up to asOf of at most limit members of list above after. It omits
+// SearchMembers returns the events in the covered ledgers within a range of at most limit members of list above after. It omits
 // the offers whose creation and removal it both has, since an ID is never reused, and all but the first events of an address.
-func (s *Snapshot) SearchMembers(list List, after uint64, asOf chain.Sequence, limit int) (*MemberPage, error) {
+func (s *Snapshot) SearchMembers(list List, after uint64, within chain.Range, limit int) (*MemberPage, error) {
 	page := &MemberPage{Last: LastMember}
 	if after == LastMember {
 		return page, nil
 	}
 	start := Entry{Key: list.GetKey(after + 1)}
-	runs, err := s.selectRuns(start.Key, chain.Range{First: 1, Last: asOf})
+	runs, err := s.selectRuns(start.Key, within)
 	if err != nil {
 		return nil, err
 	}
-	search := memberSearch{snapshot: s, list: list, prefix: start.Key.Prefix, asOf: asOf, scans: make([]memberScan, len(runs))}
+	search := memberSearch{snapshot: s, list: list, prefix: start.Key.Prefix, within: within, scans: make([]memberScan, len(runs))}
 	for i, current := range runs {
 		scan := &search.scans[i]
 		scan.cursor = newCursor(current.runReader, false)
@@ -123,7 +123,7 @@ type memberSearch struct {
 	snapshot *Snapshot
 	list     List
 	prefix   uint64
-	asOf     chain.Sequence
+	within   chain.Range
 	scans    []memberScan
 }
 
@@ -156,12 +156,12 @@ func (m *memberSearch) appendEvents(events []MemberEvent, member uint64) []Membe
 	for i := range m.scans {
 		for scan := &m.scans[i]; scan.head == member; {
 			entry := *scan.getEntry()
-			isSelected := entry.Ledger <= m.asOf && m.snapshot.covered.contains(entry.Ledger)
+			isSelected := m.within.Contains(entry.Ledger) && m.snapshot.covered.contains(entry.Ledger)
 			if isSelected {
 				events = append(events, MemberEvent{Member: member, Ledger: entry.Ledger, Flags: entry.Flags})
 				union |= entry.Flags
 			}
-			if m.list.HasAddresses() && (isSelected || entry.Ledger > m.asOf) {
+			if m.list.HasAddresses() && (isSelected || entry.Ledger > m.within.Last) {
 				m.updateHead(scan, scan.seekAtOrAbove(&Entry{Key: Key{Prefix: m.prefix, Suffix: [2]uint64{member, 1}}}))
 			} else {
 				m.updateHead(scan, scan.moveNext())

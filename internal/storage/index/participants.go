@@ -120,6 +120,13 @@ func (b *Builder) addChangedParticipant(change *ledgerview.Change) {
 		if binary.BigEndian.Uint32(change.Key[4:]) == uint32(xdr.ScAddressTypeScAddressTypeContract) {
 			b.addAccount([32]byte(change.Key[idOffset:]), flagContract)
 		}
+	case change.IsCreation && change.GetEntryType() == xdr.LedgerEntryTypeClaimableBalance:
+		// A revocation of pool shares creates it for the sponsor of their trust line, whom the envelope does not name.
+		if extension := xdr.LedgerEntryView(change.After).MustExt(); extension.MustV() == 1 {
+			if sponsor, isPresent := extension.MustV1().MustSponsoringId().MustUnwrap(); isPresent {
+				b.addAccount([32]byte(sponsor.MustEd25519().MustRaw()), current.getFlags(RoleOperation))
+			}
+		}
 	case current == 0 || !hasOwner:
 	case change.Stage < ledgerview.StageOperation:
 		if source, count := getSourceKey(&owner), len(state.sources); count == 0 || state.sources[count-1] != source {

@@ -3,17 +3,21 @@ package reader
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cespare/xxhash/v2"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/index"
 )
 
-const encodedRangeBytes = 8
+const (
+	encodedRangeBytes = 8
+	wordBits          = 64
+)
 
 // storeCoverage is the index.Coverage of one store. It is immutable.
 type storeCoverage [index.PartCount]*coverage
@@ -79,8 +83,11 @@ type coverage struct {
 	version uint64
 	encoded []byte
 	ranges  []chain.Range // ascending and disjoint
-	// fullRanges holds the index of each aligned range that is covered entirely.
-	fullRanges *roaring.Bitmap
+	// fullWords has a bit for each aligned range that is covered entirely, from the index firstWord × wordBits on.
+	fullWords []uint64
+	firstWord int
+	// partialRanges has the other covered ledgers. Each element is within one aligned range.
+	partialRanges []chain.Range
 }
 
 func encodeRanges(ranges []chain.Range) []byte {
@@ -106,15 +113,24 @@ func parseCoverage(encoded []byte, size chain.SegmentSize) (*coverage, error) {
 		}
 		c.ranges[i], previous = ledgers, ledgers.Last
 	}
-	c.fullRanges = roaring.New()
+	if len(c.ranges) > 0 {
+		c.firstWord = size.Index(c.ranges[0].First) / wordBits
+		c.fullWords = make([]uint64, size.Index(previous)/wordBits+1-c.firstWord)
+	}
 	for _, ledgers := range c.ranges {
 		for i := size.Index(ledgers.First); i <= size.Index(ledgers.Last); i++ {
-			if ledgers.Covers(size.Range(i)) {
-				c.fullRanges.AddInt(i)
+			if aligned := size.Range(i); ledgers.Covers(aligned) {
+				c.fullWords[i/wordBits-c.firstWord] |= 1 << (i % wordBits)
+			} else {
+				c.partialRanges = append(c.partialRanges, intersectRanges(ledgers, aligned))
 			}
 		}
 	}
 	return c, nil
+}
+
+func intersectRanges(a, b chain.Range) chain.Range {
+	return chain.Range{First: max(a.First, b.First), Last: min(a.Last, b.Last)}
 }
 
 // findRunEnd returns the last ledger of the covered run that contains sequence, or 0.
@@ -126,34 +142,82 @@ func (c *coverage) findRunEnd(sequence chain.Sequence) chain.Sequence {
 	return c.ranges[i].Last
 }
 
-// findGap returns the first ledger of within that none of coverages has, or 0.
-func findGap(coverages []*coverage, within chain.Range, size chain.SegmentSize) chain.Sequence {
-	if within.First = max(within.First, 1); within.Last < within.First {
-		return 0
-	}
-	fullRanges := make([]*roaring.Bitmap, len(coverages))
-	for i, c := range coverages {
-		fullRanges[i] = c.fullRanges
-	}
-	partial := roaring.FastOr(fullRanges...)
-	partial.Flip(0, uint64(size.Index(within.Last))+1)
-	iterator := partial.Iterator()
-	iterator.AdvanceIfNeeded(uint32(size.Index(within.First)))
-	for iterator.HasNext() {
-		aligned := size.Range(int(iterator.Next()))
-		if aligned.First > within.Last {
-			break
+// coverageUnion is the ledgers that any of several coverages has. Each is merged once.
+type coverageUnion struct {
+	size chain.SegmentSize
+	// fullWords and firstWord are as in a coverage. Ranges outside of the words up to lastWord are ignored.
+	fullWords           []uint64
+	firstWord, lastWord int
+	partialRanges       []chain.Range
+}
+
+// newCoverageUnion returns an empty union for the ledgers within a range.
+func newCoverageUnion(within chain.Range, size chain.SegmentSize) *coverageUnion {
+	return &coverageUnion{size: size, firstWord: size.Index(within.First) / wordBits, lastWord: size.Index(within.Last) / wordBits}
+}
+
+func (u *coverageUnion) addParts(parts []*coverage) {
+	for _, part := range parts {
+		u.partialRanges = append(u.partialRanges, part.partialRanges...)
+		first, end := max(part.firstWord, u.firstWord), min(part.firstWord+len(part.fullWords), u.lastWord+1)
+		if first >= end {
+			continue
 		}
-		for next := uint64(max(aligned.First, within.First)); next <= uint64(min(aligned.Last, within.Last)); {
-			var end chain.Sequence
-			for _, c := range coverages {
-				end = max(end, c.findRunEnd(chain.Sequence(next)))
-			}
-			if end == 0 {
-				return chain.Sequence(next)
-			}
-			next = uint64(end) + 1
+		u.fullWords = append(u.fullWords, make([]uint64, max(end-u.firstWord-len(u.fullWords), 0))...)
+		target := u.fullWords[first-u.firstWord : end-u.firstWord]
+		for i, word := range part.fullWords[first-part.firstWord:][:len(target)] {
+			target[i] |= word
 		}
+	}
+}
+
+// findIncompleteRange returns the lowest index from start on of an aligned range that no one coverage has entirely.
+func (u *coverageUnion) findIncompleteRange(start int) int {
+	for word := start/wordBits - u.firstWord; word >= 0 && word < len(u.fullWords); word++ {
+		if missing := ^u.fullWords[word] >> (start % wordBits); missing != 0 {
+			return start + bits.TrailingZeros64(missing)
+		}
+		start += wordBits - start%wordBits
+	}
+	return start
+}
+
+// findGap returns the first ledger of within that u lacks, or 0.
+func (u *coverageUnion) findGap(within chain.Range) chain.Sequence {
+	for next := max(within.First, 1); next <= within.Last; {
+		end := chain.Sequence(0) // of a covered range that contains next
+		if incomplete := u.findIncompleteRange(u.size.Index(next)); incomplete > u.size.Index(next) {
+			end = u.size.Range(incomplete - 1).Last
+		}
+		for _, ledgers := range u.partialRanges {
+			if ledgers.Contains(next) {
+				end = max(end, ledgers.Last)
+			}
+		}
+		switch end {
+		case 0:
+			return next
+		case math.MaxUint32:
+			return 0
+		}
+		next = end + 1
 	}
 	return 0
+}
+
+// findLastGap returns the last ledger of within that u lacks, or 0.
+func (u *coverageUnion) findLastGap(within chain.Range) chain.Sequence {
+	low, high := max(within.First, 1)-1, within.Last // The result is in low..high, and low stands for none.
+	for low < high {
+		middle := high - (high-low)/2
+		if u.findGap(chain.Range{First: middle, Last: within.Last}) == 0 {
+			high = middle - 1
+		} else {
+			low = middle
+		}
+	}
+	if low < within.First {
+		return 0
+	}
+	return low
 }

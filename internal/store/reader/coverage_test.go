@@ -2,13 +2,17 @@ package reader
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestFindGapAgreesWithALedgerScan(t *testing.T) {
@@ -46,10 +50,26 @@ func TestFindGapAgreesWithALedgerScan(t *testing.T) {
 		if offset := slices.Index(isCovered[first:last+1], false); offset >= 0 {
 			expected = chain.Sequence(first + offset)
 		}
-		if actual := findGap(coverages, chain.Range{First: chain.Sequence(first), Last: chain.Sequence(last)}, size); actual != expected {
-			t.Fatalf("gap in %d..%d of %v: expected %d, actual %d", first, last, ranges, expected, actual)
+		within := chain.Range{First: chain.Sequence(first), Last: chain.Sequence(last)}
+		union := mergeCoverages(coverages, within, size)
+		if actual := union.findGap(within); actual != expected {
+			t.Fatalf("gap in %s of %v: expected %d, actual %d", within, ranges, expected, actual)
+		}
+		for sequence := within.First; sequence <= within.Last; sequence++ {
+			if !isCovered[sequence] {
+				expected = sequence
+			}
+		}
+		if actual := union.findLastGap(within); actual != expected {
+			t.Fatalf("last gap in %s of %v: expected %d, actual %d", within, ranges, expected, actual)
 		}
 	})
+}
+
+func mergeCoverages(coverages []*coverage, within chain.Range, size chain.SegmentSize) *coverageUnion {
+	union := newCoverageUnion(within, size)
+	union.addParts(coverages)
+	return union
 }
 
 func FuzzParseCoverage(f *testing.F) {
@@ -63,29 +83,73 @@ func FuzzParseCoverage(f *testing.F) {
 			t.Fatalf("ranges %v do not encode to the input", parsed.ranges)
 		}
 		for _, ledgers := range parsed.ranges {
-			if gap := findGap([]*coverage{parsed}, ledgers, 4096); gap != 0 {
+			if gap := mergeCoverages([]*coverage{parsed}, ledgers, 4096).findGap(ledgers); gap != 0 {
 				t.Fatalf("covered range %s has a gap at %d", ledgers, gap)
 			}
 		}
 	})
 }
 
-// BenchmarkFindGap proves the coverage of 48M ledgers on 16 stores with two replicas.
-func BenchmarkFindGap(b *testing.B) {
-	const segmentCount, size = 187_500, chain.DefaultSegmentSize
-	var ranges [16][]chain.Range
+// newTestPeers returns peers in a ring, in which each segment is on two neighbors.
+func newTestPeers(peerCount, segmentCount int, size chain.SegmentSize) []*peer {
+	ranges, peers := make([][]chain.Range, peerCount), make([]*peer, peerCount)
 	for i := range segmentCount {
-		ranges[i%16], ranges[(i+5)%16] = append(ranges[i%16], size.Range(i)), append(ranges[(i+5)%16], size.Range(i))
-	}
-	coverages := make([]*coverage, len(ranges))
-	for i := range ranges {
-		coverages[i], _ = parseCoverage(encodeRanges(ranges[i]), size)
-	}
-	for b.Loop() {
-		if findGap(coverages, chain.Range{First: 1, Last: size.Range(segmentCount - 1).Last}, size) != 0 {
-			b.Fatal("unexpected gap")
+		for _, holder := range []int{i % peerCount, (i + 1) % peerCount} {
+			ranges[holder] = append(ranges[holder], size.Range(i))
 		}
 	}
+	for i := range peers {
+		peers[i] = &peer{Member: protocol.Member{Name: fmt.Sprint("store-", i)}}
+		covered, _ := (*storeCoverage)(nil).update([index.PartCount]uint64{}, [index.PartCount][]byte{encodeRanges(ranges[i])}, size)
+		peers[i].coverage.Store(covered)
+		peers[i].isConnected.Store(true)
+	}
+	return peers
+}
+
+func TestPlanCoversEverySegmentWithFewHealthyPeers(t *testing.T) {
+	const peerCount, segmentCount, size = 48, 1000, 64
+	peers, within := newTestPeers(peerCount, segmentCount, size), chain.Range{First: 1, Last: segmentCount*size - 1}
+	peers[7].failedAt.Store(new(time.Now().Add(time.Hour)))
+	peers[20].isConnected.Store(false)
+	planCounts := map[*peer]int{}
+	for i, own := range peers {
+		selected := selectCover(own.coverage.Load(), slices.Delete(slices.Clone(peers), i, i+1), own.Name, size)
+		union := mergeCoverages(own.coverage.Load()[:], within, size)
+		for _, current := range selected {
+			union.addParts(current.coverage.Load()[:])
+			planCounts[current]++
+		}
+		if gap := union.findGap(within); gap != 0 || len(selected) > peerCount*2/3 {
+			t.Fatalf("%s: %d peers leave a gap at %d", own.Name, len(selected), gap)
+		}
+	}
+	if len(planCounts) != peerCount-2 || planCounts[peers[7]]+planCounts[peers[20]] != 0 {
+		t.Errorf("expected every healthy peer and no other in some plan, actual %d peers", len(planCounts))
+	}
+}
+
+// BenchmarkFindGap checks the coverage after each reply of a search of 65M ledgers on 64 stores.
+func BenchmarkFindGap(b *testing.B) {
+	const segmentCount, size = 254_000, chain.DefaultSegmentSize
+	peers, within := newTestPeers(64, segmentCount, size), chain.Range{First: 1, Last: size.Range(segmentCount - 1).Last}
+	b.Run("search", func(b *testing.B) {
+		for b.Loop() {
+			union, gap := newCoverageUnion(within, size), within.First
+			for _, current := range peers {
+				union.addParts(current.coverage.Load()[:])
+				gap = union.findGap(within)
+			}
+			if gap != 0 {
+				b.Fatalf("unexpected gap at %d", gap)
+			}
+		}
+	})
+	b.Run("plan", func(b *testing.B) {
+		for b.Loop() {
+			selectCover(nil, peers, "store", size)
+		}
+	})
 }
 
 func TestLedgerCacheStaysWithinItsCapacity(t *testing.T) {

@@ -69,37 +69,6 @@ func (r *Reader) runAttempts(ctx context.Context, attempt func(local *localStore
 	return nil
 }
 
-// peerCalls is the calls of one attempt.
-type peerCalls[Reply any] struct {
-	call         func(*peer) outcome[Reply]
-	cancel       context.CancelFunc
-	outcomes     chan outcome[Reply]
-	pendingCount int
-}
-
-func (o operation[Request, Reply]) prepareCalls(r *Reader, local *localStore, deadline time.Time, peerCount int, request *Request) *peerCalls[Reply] {
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	return &peerCalls[Reply]{
-		call:   func(target *peer) outcome[Reply] { return o.callPeer(ctx, r, local, target, request) },
-		cancel: cancel, outcomes: make(chan outcome[Reply], peerCount),
-	}
-}
-
-func (c *peerCalls[Reply]) start(targets []*peer) {
-	c.pendingCount += len(targets)
-	for _, target := range targets {
-		go func() { c.outcomes <- c.call(target) }()
-	}
-}
-
-func (c *peerCalls[Reply]) finish() {
-	if c.pendingCount == 0 {
-		c.cancel()
-	} else {
-		time.AfterFunc(stragglerTimeout, c.cancel)
-	}
-}
-
 // selectCause prefers a failure to a store's statement that it lacks the segment.
 func selectCause(previous, next error) error {
 	if previous == nil || errors.Is(previous, segmentstore.ErrNotHeld) {
@@ -139,9 +108,7 @@ func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
 	var stages [][]*peer
 	var others []*peer
 	for _, current := range peers {
-		covered, failedAt := current.coverage.Load(), current.failedAt.Load()
-		isHealthy := current.isConnected.Load() && (failedAt == nil || time.Since(*failedAt) > avoidDuration)
-		if isHealthy && covered != nil && covered.contains(sequence) {
+		if covered := current.coverage.Load(); current.isHealthy() && covered != nil && covered.contains(sequence) {
 			stages = append(stages, []*peer{current})
 		} else {
 			others = append(others, current)
@@ -160,31 +127,30 @@ func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
 // hedge starts the next stage whenever the earlier ones have failed or taken
 // hedgeDelay, and returns the first reply, or nil.
 func (c *peerCalls[Reply]) hedge(ctx context.Context, stages [][]*peer) (_ *Reply, cause error) {
-	for startedCount := 0; c.pendingCount > 0 || startedCount < len(stages); {
+	for startedCount := 0; len(c.pending) > 0 || startedCount < len(stages); {
 		var hedgeTimeout <-chan time.Time
-		if c.pendingCount == 0 {
+		if len(c.pending) == 0 {
 			c.start(stages[startedCount])
 			startedCount++
 		}
 		if startedCount < len(stages) {
 			hedgeTimeout = time.After(hedgeDelay)
 		}
-		select {
-		case result := <-c.outcomes:
-			c.pendingCount--
-			if result.err != nil {
-				cause = selectCause(cause, result.err)
-				continue
-			}
-			for i := 0; c.pendingCount > 0 && !slices.Contains(stages[i], result.peer); i++ {
+		switch result, isReceived := c.receive(ctx, hedgeTimeout); {
+		case isReceived && result.err == nil:
+			for i := 0; len(c.pending) > 0 && !slices.Contains(stages[i], result.peer); i++ {
 				stages[i][0].markFailed()
 			}
 			return result.reply, nil
-		case <-hedgeTimeout:
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case !isReceived:
 			c.start(stages[startedCount])
 			startedCount++
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		default:
+			if cause = selectCause(cause, result.err); c.isExpired {
+				return nil, cause
+			}
 		}
 	}
 	return nil, cause
@@ -195,48 +161,90 @@ func (c *peerCalls[Reply]) hedge(ctx context.Context, stages [][]*peer) (_ *Repl
 // conclusive hit. source is nil for this store. It may see a reply twice.
 type mergeFunc[Reply any] func(source *peer, reply *Reply) (required chain.Range)
 
-// search executes the operation on this store and, unless that completes it,
-// on every peer. It returns nil as soon as the replies cover what merge requires.
+// search executes the operation on this store and, unless that completes it, on peers.
+// It returns nil as soon as the replies cover what merge requires.
 func (o operation[Request, Reply]) search(ctx context.Context, r *Reader, required chain.Range, request *Request, merge mergeFunc[Reply]) error {
 	if required.Count() == 0 {
 		return nil
 	}
 	return r.runAttempts(ctx, func(local *localStore, deadline time.Time) error {
-		return o.searchOnce(ctx, r, local, deadline, &required, request, merge)
+		attempt := searchAttempt[Request, Reply]{operation: o, request: request, merge: merge, required: required}
+		err := attempt.run(ctx, r, local, deadline)
+		required = attempt.required
+		return err
 	})
 }
 
-func (o operation[Request, Reply]) searchOnce(ctx context.Context, r *Reader, local *localStore, deadline time.Time, required *chain.Range, request *Request, merge mergeFunc[Reply]) error {
-	var coverages []*coverage
-	var cause error
-	var gap chain.Sequence
-	isComplete := func(result outcome[Reply]) bool {
-		if result.err != nil {
-			cause = selectCause(cause, result.err)
-		} else {
-			*required, coverages = merge(result.peer, result.reply), append(coverages, result.coverage[:countValidParts(request)]...)
-		}
-		gap = findGap(coverages, *required, local.segmentSize)
-		return gap == 0
+// searchAttempt asks each store at most once.
+type searchAttempt[Request, Reply any] struct {
+	operation[Request, Reply]
+	request  *Request
+	merge    mergeFunc[Reply]
+	required chain.Range
+	// skipsUnhealthy ends the attempt once every healthy peer has replied.
+	skipsUnhealthy bool
+
+	covered *coverageUnion // of the replies
+	gap     chain.Sequence // the first ledger of required that covered lacks, or 0
+	cause   error
+}
+
+func (s *searchAttempt[Request, Reply]) addOutcome(result outcome[Reply]) {
+	if result.err != nil {
+		s.cause = selectCause(s.cause, result.err)
+	} else {
+		s.required = s.merge(result.peer, result.reply)
+		s.covered.addParts(result.coverage[:countValidParts(s.request)])
 	}
-	if isComplete(o.callLocal(ctx, r, local, request)) {
+	s.gap = s.covered.findGap(s.required)
+}
+
+// run asks the planned peers, and the others once one of these fails, takes hedgeDelay longer than the one before, or leaves a gap.
+func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, local *localStore, deadline time.Time) error {
+	s.covered = newCoverageUnion(s.required, local.segmentSize)
+	own := s.callLocal(ctx, r, local, s.request)
+	if s.addOutcome(own); s.gap == 0 {
 		return nil
 	}
-	peers := *r.peers.Load()
-	calls := o.prepareCalls(r, local, deadline, len(peers), request)
+	planned, others := r.splitPeers(local, own.coverage, s.required)
+	calls := s.prepareCalls(r, local, deadline, len(planned)+len(others), s.request)
 	defer calls.finish()
-	for calls.start(peers); calls.pendingCount > 0; {
-		select {
-		case result := <-calls.outcomes:
-			if calls.pendingCount--; isComplete(result) {
-				return nil
-			}
-		case <-ctx.Done():
-			return ctx.Err()
+	hedge := time.NewTimer(hedgeDelay)
+	defer hedge.Stop()
+	hedgeTimeout := hedge.C
+	var slowPeers []*peer // those that were pending when the hedge started
+	for calls.start(planned); s.gap != 0 && ctx.Err() == nil; {
+		if len(others) > 0 && !calls.isExpired && (len(calls.pending) == 0 || s.cause != nil || slowPeers != nil) {
+			calls.start(others)
+			others = nil
+		}
+		if len(others) == 0 {
+			hedgeTimeout = nil
+		}
+		if len(calls.pending) == 0 || (s.skipsUnhealthy && len(others) == 0 && !slices.ContainsFunc(calls.pending, (*peer).isHealthy)) {
+			break
+		}
+		if result, isReceived := calls.receive(ctx, hedgeTimeout); !isReceived {
+			slowPeers = slices.Clone(calls.pending)
+		} else if s.addOutcome(result); len(others) > 0 {
+			hedge.Reset(hedgeDelay)
 		}
 	}
-	if cause != nil {
-		return r.explainMiss(local, gap, fmt.Errorf("no reachable store has indexed ledger %d: %w", gap, cause))
+	return s.finish(ctx, r, local, slices.DeleteFunc(slowPeers, func(p *peer) bool { return !slices.Contains(calls.pending, p) }))
+}
+
+// finish returns the result of run. The search has overtaken silentPeers if it is complete.
+func (s *searchAttempt[Request, Reply]) finish(ctx context.Context, r *Reader, local *localStore, silentPeers []*peer) error {
+	switch {
+	case s.gap == 0:
+		for _, silent := range silentPeers {
+			silent.markFailed()
+		}
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case s.cause != nil:
+		return r.explainMiss(local, s.gap, fmt.Errorf("no reachable store has indexed ledger %d: %w", s.gap, s.cause))
 	}
-	return r.explainMiss(local, gap, fmt.Errorf("no store has indexed ledger %d; an index may be rebuilding", gap))
+	return r.explainMiss(local, s.gap, fmt.Errorf("no store has indexed ledger %d; an index may be rebuilding", s.gap))
 }

@@ -252,6 +252,7 @@ var (
 // poll is one attempt at a search whose miss proves nothing.
 func (o operation[Request, Reply]) poll(ctx context.Context, r *Reader, request *Request, merge mergeFunc[Reply]) {
 	if local := r.local.Load(); local != nil {
-		_ = o.searchOnce(ctx, r, local, time.Now().Add(locateTimeout), new(allLedgers), request, merge)
+		attempt := searchAttempt[Request, Reply]{operation: o, request: request, merge: merge, required: allLedgers}
+		_ = attempt.run(ctx, r, local, time.Now().Add(locateTimeout))
 	}
 }

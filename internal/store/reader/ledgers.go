@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"ledgersync/internal/stellar/archive"
@@ -244,6 +245,20 @@ func (e execution) findTime(request *findTimeRequest) (*findTimeReply, error) {
 	})
 }
 
+// probeTime searches the segment in the middle of ledgers or, if that has no copy, another one.
+func (r *Reader) probeTime(ctx context.Context, ledgers chain.Range, unixSeconds int64) (reply *findTimeReply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	span := ledgers.Last - ledgers.First
+	for _, offset := range slices.Compact([]chain.Sequence{span / 2, span - span/4, span / 4, span, 0}) {
+		request := &findTimeRequest{Ledger: ledgers.First + offset, UnixSeconds: unixSeconds}
+		if reply, err = findTimeOperation.route(ctx, r, request.Ledger, request); err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return reply, err
+}
+
 // FindLedgerByTime returns the last ledger at or below last that closed at or
 // before unixSeconds, or 0 if there is none. It bisects over segments.
 func (r *Reader) FindLedgerByTime(ctx context.Context, unixSeconds int64, last chain.Sequence) (chain.Sequence, error) {
@@ -253,8 +268,7 @@ func (r *Reader) FindLedgerByTime(ctx context.Context, unixSeconds int64, last c
 	// The result is in low..high.
 	low, high := chain.Sequence(0), last
 	for low < high {
-		probe := high - (high-low)/2
-		reply, err := findTimeOperation.route(ctx, r, probe, &findTimeRequest{Ledger: probe, UnixSeconds: unixSeconds})
+		reply, err := r.probeTime(ctx, chain.Range{First: low + 1, Last: high}, unixSeconds)
 		switch {
 		case err != nil:
 			return 0, err

@@ -26,16 +26,16 @@ const (
 )
 
 type membersRequest struct {
-	List  index.List
-	After uint64
-	AsOf  chain.Sequence
-	Limit int
+	List   index.List
+	After  uint64
+	Within chain.Range
+	Limit  int
 }
 
 var searchMembersOperation = operation[membersRequest, index.MemberPage]{"SearchMembers", execution.searchMembers}
 
 func (e execution) searchMembers(request *membersRequest) (*index.MemberPage, error) {
-	return e.snapshot.SearchMembers(request.List, request.After, request.AsOf, max(request.Limit, 1))
+	return e.snapshot.SearchMembers(request.List, request.After, request.Within, max(request.Limit, 1))
 }
 
 // SearchMembers returns, in order, at most limit of the members of list above after that may exist after ledger asOf.
@@ -43,17 +43,20 @@ func (e execution) searchMembers(request *membersRequest) (*index.MemberPage, er
 func (r *Reader) SearchMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) (
 	candidates []index.Candidate, next uint64, err error,
 ) {
-	if err := r.CheckSynced(ctx, asOf); err != nil {
+	return r.searchCandidates(ctx, membersRequest{list, after, chain.Range{First: 1, Last: asOf}, limit})
+}
+
+func (r *Reader) searchCandidates(ctx context.Context, request membersRequest) (candidates []index.Candidate, next uint64, err error) {
+	if err := r.CheckSynced(ctx, request.Within.Last); err != nil {
 		return nil, 0, err
 	}
-	limit = max(limit, 1)
-	within, merged := chain.Range{First: 1, Last: asOf}, index.MemberPage{Last: index.LastMember}
-	request := &membersRequest{List: list, After: after, AsOf: asOf, Limit: max(limit, minSearchedMembers)}
-	err = searchMembersOperation.search(ctx, r, within, request, func(_ *peer, page *index.MemberPage) chain.Range {
+	limit, merged := max(request.Limit, 1), index.MemberPage{Last: index.LastMember}
+	request.Limit = max(limit, minSearchedMembers)
+	err = searchMembersOperation.search(ctx, r, request.Within, &request, func(_ *peer, page *index.MemberPage) chain.Range {
 		merged.Merge(page)
-		return within
+		return request.Within
 	})
-	switch candidates = merged.ListCandidates(list); {
+	switch candidates = merged.ListCandidates(request.List); {
 	case err != nil:
 		return nil, 0, err
 	case len(candidates) > limit:
@@ -69,12 +72,27 @@ func (r *Reader) SearchMembers(ctx context.Context, list index.List, after uint6
 func (r *Reader) ReadMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) (
 	versions []EntryVersion, next uint64, err error,
 ) {
-	candidates, next, err := r.SearchMembers(ctx, list, after, asOf, limit)
+	return r.readMembers(ctx, membersRequest{list, after, chain.Range{First: 1, Last: asOf}, limit})
+}
+
+// CountMembers returns the number of entries of list that a range of ledgers has added and that exist after it. It needs no other ledger.
+func (r *Reader) CountMembers(ctx context.Context, list index.List, within chain.Range) (count int, _ error) {
+	for request := (membersRequest{List: list, Within: within, Limit: minSearchedMembers}); ; {
+		versions, next, err := r.readMembers(ctx, request)
+		if count += len(versions); next == 0 {
+			return count, err
+		}
+		request.After = next
+	}
+}
+
+func (r *Reader) readMembers(ctx context.Context, request membersRequest) (versions []EntryVersion, next uint64, err error) {
+	candidates, next, err := r.searchCandidates(ctx, request)
 	seenKeys, liveCounts := map[string]bool{}, map[uint64]int{}
 	// The last creation nearly always is that of the live entry. Earlier ones are read only while one may be missing.
 	for err == nil && len(candidates) > 0 {
 		var found []EntryVersion
-		found, err = r.readLastCreated(ctx, list, candidates, asOf, seenKeys)
+		found, err = r.readLastCreated(ctx, request.List, candidates, request.Within.Last, seenKeys)
 		for _, version := range found {
 			liveCounts[index.GetEntryMember(version.Key)]++
 		}

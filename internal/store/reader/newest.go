@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -31,19 +32,54 @@ func (e execution) searchNewest(request *newestRequest) (*newestReply, error) {
 	return reply, nil
 }
 
-// SearchNewest returns the newest ledger at or below asOf that created, modified
-// or removed the entry with each key in keySets. It asks every store once for all of them.
+// SearchNewest returns the newest ledger at or below asOf that created, modified or removed the entry with each
+// key in keySets. If each set is a single key that has one, it needs no ledger before the oldest of them.
 func (r *Reader) SearchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error) {
 	if err := r.CheckSynced(ctx, asOf); err != nil {
 		return nil, err
 	}
-	within, newest := chain.Range{First: 1, Last: asOf}, map[index.Key]chain.Sequence{}
-	return newest, searchNewestOperation.search(ctx, r, within, &newestRequest{keySets, asOf}, func(_ *peer, reply *newestReply) chain.Range {
+	request, newest := &newestRequest{keySets, asOf}, map[index.Key]chain.Sequence{}
+	return newest, searchNewestOperation.search(ctx, r, chain.Range{First: 1, Last: asOf}, request, request.newMerge(newest))
+}
+
+// SearchNewestAfterGap is SearchNewest for the ledgers that the healthy stores cover at present: those after gap, which is 0 if that is all.
+// A result at or below gap may be outdated.
+func (r *Reader) SearchNewestAfterGap(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (
+	newest map[index.Key]chain.Sequence, gap chain.Sequence, err error,
+) {
+	if err := r.CheckSynced(ctx, asOf); err != nil {
+		return nil, 0, err
+	}
+	local, err := r.getLocal()
+	if err != nil {
+		return nil, 0, err
+	}
+	request, within := &newestRequest{keySets, asOf}, chain.Range{First: 1, Last: asOf}
+	newest = map[index.Key]chain.Sequence{}
+	attempt := searchAttempt[newestRequest, newestReply]{
+		operation: searchNewestOperation, request: request, merge: request.newMerge(newest), required: within, skipsUnhealthy: true,
+	}
+	if attempt.run(ctx, r, local, time.Now().Add(firstAttemptTimeout)) != nil {
+		gap = attempt.covered.findLastGap(within)
+	}
+	return newest, gap, nil
+}
+
+func (r *newestRequest) newMerge(newest map[index.Key]chain.Sequence) mergeFunc[newestReply] {
+	return func(_ *peer, reply *newestReply) chain.Range {
 		for _, entry := range reply.Entries {
 			newest[entry.Key] = max(newest[entry.Key], entry.Ledger)
 		}
-		return within
-	})
+		required := chain.Range{First: r.AsOf, Last: r.AsOf}
+		for i := 0; i < len(r.KeySets) && required.First > 1; i++ {
+			if keys := r.KeySets[i]; keys.FixedWords < len(keys.Key.Suffix) {
+				required.First = 1
+			} else {
+				required.First = min(required.First, max(newest[keys.Key], 1))
+			}
+		}
+		return required
+	}
 }
 
 type holdersRequest struct {

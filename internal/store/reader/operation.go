@@ -2,9 +2,7 @@ package reader
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -63,6 +61,7 @@ func (l *localStore) getCoverage(snapshot *index.Snapshot) (*storeCoverage, erro
 // peer is another store.
 type peer struct {
 	protocol.Member
+	pipeline    *transport.Pipeline
 	isConnected atomic.Bool
 	// coverage is that of its latest reply. It is a hint for routing.
 	coverage atomic.Pointer[storeCoverage]
@@ -79,7 +78,9 @@ func (r *Reader) SetStores(stores []protocol.StoreInfo) {
 		if store.Name == r.options.Name {
 			continue
 		}
-		current := &peer{Member: store.Member}
+		current := &peer{Member: store.Member, pipeline: &transport.Pipeline{
+			Context: r.ctx, Client: r.pipelineClient, Address: store.Address, Path: pipelinePath, SilenceTimeout: readTimeout,
+		}}
 		if i := slices.IndexFunc(previous, func(p *peer) bool { return p.Member == store.Member }); i >= 0 {
 			current = previous[i]
 		}
@@ -106,22 +107,6 @@ type operation[Request, Reply any] struct {
 	execute func(execution, *Request) (*Reply, error)
 }
 
-type peerRequest[Request any] struct {
-	_                struct{} `cbor:",toarray"`
-	IdentityHash     uint64
-	NodeID           string
-	StoreName        string                  // of the store that the caller expects at this address
-	CoverageVersions [index.PartCount]uint64 // of the parts that the caller has cached
-	Request          *Request
-}
-
-type peerReply[Reply any] struct {
-	_                struct{} `cbor:",toarray"`
-	CoverageVersions [index.PartCount]uint64
-	Coverage         [index.PartCount][]byte // a part is empty if the caller has its version
-	Reply            *Reply                  // nil if the store does not hold the segment
-}
-
 // outcome is one store's answer to an operation.
 type outcome[Reply any] struct {
 	peer     *peer // nil for this store
@@ -129,8 +114,6 @@ type outcome[Reply any] struct {
 	coverage *storeCoverage // of the index snapshot that gave the reply
 	err      error
 }
-
-func (o operation[Request, Reply]) getProcedure() string { return "/ledgersync.Store/" + o.name }
 
 // callLocal executes the operation on an index snapshot of this store.
 func (o operation[Request, Reply]) callLocal(ctx context.Context, r *Reader, local *localStore, request *Request) (result outcome[Reply]) {
@@ -141,70 +124,3 @@ func (o operation[Request, Reply]) callLocal(ctx context.Context, r *Reader, loc
 	}
 	return result
 }
-
-func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
-	transport.HandleCall(mux, o.getProcedure(), func(ctx context.Context, request *peerRequest[Request]) (*peerReply[Reply], error) {
-		local, err := r.getLocal()
-		if err != nil {
-			return nil, err
-		}
-		if request.IdentityHash != local.identityHash || request.NodeID != r.getNodeID() {
-			return nil, fmt.Errorf("store %s holds data of another node, chain, engine or format", r.options.Name)
-		}
-		if request.StoreName != r.options.Name {
-			return nil, fmt.Errorf("its address now belongs to store %s", r.options.Name)
-		}
-		if request.Request == nil {
-			return nil, errors.New("the request is empty")
-		}
-		endRead, err := r.reservePeerMemory(ctx, local, request.Request)
-		if err != nil {
-			return nil, err
-		}
-		defer endRead()
-		result := o.callLocal(ctx, r, local, request.Request)
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		if result.err != nil && !errors.Is(result.err, segmentstore.ErrNotHeld) {
-			return nil, result.err
-		}
-		reply := &peerReply[Reply]{CoverageVersions: result.coverage.getVersions()}
-		if result.err == nil {
-			reply.Reply = result.reply
-		}
-		for i, part := range result.coverage {
-			if request.CoverageVersions[i] != part.version {
-				reply.Coverage[i] = part.encoded
-			}
-		}
-		return reply, nil
-	})
-}
-
-// callPeer makes one attempt. The outcome has an error or both a reply and a coverage.
-func (o operation[Request, Reply]) callPeer(ctx context.Context, r *Reader, local *localStore, target *peer, request *Request) outcome[Reply] {
-	envelope := peerRequest[Request]{IdentityHash: local.identityHash, NodeID: r.getNodeID(), StoreName: target.Name, Request: request}
-	covered := target.coverage.Load()
-	if covered != nil {
-		envelope.CoverageVersions = covered.getVersions()
-	}
-	reply, err := transport.Call[peerRequest[Request], peerReply[Reply]](ctx, r.httpClient, target.Address, o.getProcedure(), &envelope)
-	if err == nil && (covered == nil || reply.CoverageVersions != envelope.CoverageVersions) {
-		if covered, err = covered.update(reply.CoverageVersions, reply.Coverage, local.segmentSize); err == nil {
-			target.coverage.Store(covered)
-		}
-	}
-	switch {
-	case err != nil && !errors.Is(ctx.Err(), context.Canceled):
-		target.markFailed()
-	case err == nil && reply.Reply == nil:
-		err = segmentstore.ErrNotHeld
-	}
-	if err != nil {
-		return outcome[Reply]{peer: target, err: fmt.Errorf("store %s: %w", target.Name, err)}
-	}
-	return outcome[Reply]{peer: target, reply: reply.Reply, coverage: covered}
-}
-
-func (p *peer) markFailed() { p.failedAt.Store(new(time.Now())) }

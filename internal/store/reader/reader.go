@@ -1,7 +1,7 @@
 // Package reader reads the data of the whole cluster from any one store.
 //
 // A read of a ledger or an archive file goes to a store that holds its segment.
-// A search goes to every store, and its result is complete once the indexes that
+// A search goes to one holder of each segment, and its result is complete once the indexes that
 // replied together cover the searched range. Neither waits for a store whose
 // reply is not needed.
 //
@@ -66,12 +66,17 @@ type Options struct {
 // Reader answers for the whole cluster. It is safe for concurrent use. Except
 // for the Check methods and the derivation of a bucket, each call and each step of an iterator takes bounded time.
 type Reader struct {
-	options    Options
-	httpClient *http.Client
-	cancel     context.CancelFunc
-	cache      *ledgerCache
-	deriver    *derivation.Deriver
-	peerMemory *admission.Budget
+	options        Options
+	httpClient     *http.Client
+	pipelineClient *http.Client
+	// pipelineHandlers is by the name of the operation.
+	pipelineHandlers map[string]pipelineHandler
+	ctx              context.Context // ends at Close
+	cancel           context.CancelFunc
+	plans            planCache
+	cache            *ledgerCache
+	deriver          *derivation.Deriver
+	peerMemory       *admission.Budget
 	// segmentShares bounds the part of peerMemory that reads one segment, by its index modulo their number.
 	// Derived files have derivedFileShares instead: a share is FIFO, so small reads would queue behind them.
 	segmentShares, derivedFileShares segmentShares
@@ -96,7 +101,8 @@ type Reader struct {
 func New(options Options) *Reader {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Reader{
-		options: options, httpClient: transport.NewCallClient(options.Credentials), cancel: cancel,
+		options: options, httpClient: transport.NewCallClient(options.Credentials), ctx: ctx, cancel: cancel,
+		pipelineClient: transport.NewBulkClient(options.Credentials), pipelineHandlers: map[string]pipelineHandler{},
 		cache: newLedgerCache(options.CacheBytes), peerMemory: admission.NewBudget(options.PeerMemoryBytes),
 		segmentShares: newSegmentShares(options.PeerMemoryBytes / 4), derivedFileShares: newSegmentShares(options.PeerMemoryBytes / 2),
 		watermark: &batchedCall[protocol.WatermarkReply]{ctx: ctx, leader: options.Leader, procedure: protocol.GetWatermarkProcedure},
@@ -115,10 +121,12 @@ func (r *Reader) Close() {
 	r.cancel()
 	r.deriver.Close()
 	r.httpClient.CloseIdleConnections()
+	r.pipelineClient.CloseIdleConnections()
 }
 
 // RegisterHandlers adds the procedures that the readers of other stores call.
 func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
+	transport.HandlePipeline(mux, pipelinePath, readTimeout, r.servePipeline)
 	readLedgersOperation.register(mux, r)
 	readBalancesOperation.register(mux, r)
 	readExcerptOperation.register(mux, r)

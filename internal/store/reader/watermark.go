@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -92,7 +93,9 @@ func (r *Reader) updatePeers() {
 func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
+	resume := admission.Suspend(ctx)
 	record, err := r.options.Group.Read(ctx)
+	resume()
 	if err != nil {
 		return protocol.WatermarkReply{}, fmt.Errorf("%w: no quorum confirmed the watermark: %w", ErrUnavailable, err)
 	}
@@ -125,7 +128,8 @@ func (r *Reader) GetCondition(ctx context.Context) (protocol.WatermarkReply, err
 	}
 	r.acceptWatermark(reply.Watermark.Ledger)
 	own := *reply
-	if own.NotCurrent == "" && !r.isMember.Load() {
+	if (own.NotCurrent == "" || own.HasOnlyGap) && !r.isMember.Load() {
+		own.HasOnlyGap = false
 		own.NotCurrent = "this store is not an admitted member of the node; see its log"
 	}
 	return own, nil

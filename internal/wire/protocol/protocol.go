@@ -149,6 +149,8 @@ type WatermarkReply struct {
 	Following bool // the node has a trusted network endpoint
 	// NotCurrent is why a following node may be behind the network, or empty. It holds no address.
 	NotCurrent string
+	// HasOnlyGap is true if the only cause of NotCurrent is stitched ledgers without a connected copy.
+	HasOnlyGap bool
 }
 
 // ProgressSeparator divides the refusal of a leader that cannot report its watermark into the cause and the progress.

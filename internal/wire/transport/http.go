@@ -27,9 +27,11 @@ var pingConfig = http.HTTP2Config{SendPingTimeout: leaderSilenceTimeout, PingTim
 func Serve(ctx context.Context, listener net.Listener, credentials *Credentials, handler http.Handler) error {
 	http2Config := pingConfig
 	server := &http.Server{
-		Handler:           handler,
-		TLSConfig:         credentials.NewTLSConfig(),
-		BaseContext:       func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
+		Handler:   handler,
+		TLSConfig: credentials.NewTLSConfig(),
+		BaseContext: func(net.Listener) context.Context {
+			return context.WithValue(context.WithoutCancel(ctx), serverKey{}, ctx)
+		},
 		ConnContext:       addConn,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       2 * idleTimeout,
@@ -42,6 +44,13 @@ func Serve(ctx context.Context, listener net.Listener, credentials *Credentials,
 		return nil
 	}
 	return err
+}
+
+type serverKey struct{}
+
+// getServerContext returns the argument of Serve, given the context of a request. Serve does not close a hijacked connection itself.
+func getServerContext(ctx context.Context) context.Context {
+	return ctx.Value(serverKey{}).(context.Context)
 }
 
 // NewBulkClient returns an HTTP/1.1 client for https URLs of internal

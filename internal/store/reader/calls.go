@@ -1,0 +1,294 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/transport"
+)
+
+// This file carries the operations between stores. Those with small replies share one pipeline for each peer.
+
+const (
+	pipelinePath = "/ledgersync.Store/Pipeline"
+	// silenceCheckInterval is how often a wait checks whether only silent peers remain.
+	silenceCheckInterval = 100 * time.Millisecond
+)
+
+// pipelinedRequest is implemented by a request whose reply is small and takes less than readTimeout.
+// The others are HTTP/2 requests, so that a large reply does not delay the small ones behind it.
+type pipelinedRequest interface{ usePipeline() }
+
+func (*findHashRequest) usePipeline()     {}
+func (*findBucketRequest) usePipeline()   {}
+func (*findTimeRequest) usePipeline()     {}
+func (*searchRequest) usePipeline()       {}
+func (*newestRequest) usePipeline()       {}
+func (*holdersRequest) usePipeline()      {}
+func (*heldAssetsRequest) usePipeline()   {}
+func (*membersRequest) usePipeline()      {}
+func (*readBalancesRequest) usePipeline() {}
+func (*readEntriesRequest) usePipeline()  {}
+func (*readExcerptRequest) usePipeline()  {}
+
+// peerRequest has a Request, which is cbor.RawMessage in a pipeline.
+type peerRequest[Request any] struct {
+	_                struct{} `cbor:",toarray"`
+	Operation        string
+	IdentityHash     uint64
+	NodeID           string
+	StoreName        string                  // of the store that the caller expects at this address
+	CoverageVersions [index.PartCount]uint64 // of the parts that the caller has cached
+	Request          Request
+}
+
+type peerReply[Reply any] struct {
+	_     struct{} `cbor:",toarray"`
+	Error string   // set only in a pipeline
+	// Changes is nil if the caller has the coverage of the index snapshot that gave the reply.
+	Changes *coverageChanges
+	Reply   *Reply // nil if the store does not hold the segment
+}
+
+type coverageChanges struct {
+	Versions [index.PartCount]uint64
+	Parts    [index.PartCount][]byte // a part is empty if the caller has its version
+}
+
+type pipelineHandler func(context.Context, *peerRequest[cbor.RawMessage]) (any, error)
+
+func (o operation[Request, Reply]) getProcedure() string { return "/ledgersync.Store/" + o.name }
+
+func (o operation[Request, Reply]) isPipelined() bool {
+	_, isPipelined := any((*Request)(nil)).(pipelinedRequest)
+	return isPipelined
+}
+
+func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
+	serve := func(ctx context.Context, envelope *peerRequest[cbor.RawMessage]) (*peerReply[Reply], error) {
+		return o.servePeer(ctx, r, envelope)
+	}
+	if o.isPipelined() {
+		r.pipelineHandlers[o.name] = func(ctx context.Context, envelope *peerRequest[cbor.RawMessage]) (any, error) {
+			return serve(ctx, envelope)
+		}
+	} else {
+		transport.HandleCall(mux, o.getProcedure(), serve)
+	}
+}
+
+func (r *Reader) servePipeline(ctx context.Context, request []byte) (encoded []byte) {
+	var envelope peerRequest[cbor.RawMessage]
+	var reply any
+	err := transport.Codec{}.Unmarshal(request, &envelope)
+	if handler := r.pipelineHandlers[envelope.Operation]; err == nil && handler == nil {
+		err = fmt.Errorf("operation %q is unknown", envelope.Operation)
+	} else if err == nil {
+		reply, err = handler(ctx, &envelope)
+	}
+	if err == nil {
+		encoded, err = transport.Codec{}.Marshal(reply)
+	}
+	if err != nil {
+		encoded, _ = transport.Codec{}.Marshal(&peerReply[struct{}]{Error: err.Error()}) // cannot fail for this type
+	}
+	return encoded
+}
+
+func (o operation[Request, Reply]) servePeer(ctx context.Context, r *Reader, envelope *peerRequest[cbor.RawMessage]) (*peerReply[Reply], error) {
+	local, err := r.getLocal()
+	if err != nil {
+		return nil, err
+	}
+	if envelope.IdentityHash != local.identityHash || envelope.NodeID != r.getNodeID() {
+		return nil, fmt.Errorf("store %s holds data of another node, chain, engine or format", r.options.Name)
+	}
+	if envelope.StoreName != r.options.Name {
+		return nil, fmt.Errorf("its address now belongs to store %s", r.options.Name)
+	}
+	request := new(Request)
+	if err := (transport.Codec{}).Unmarshal(envelope.Request, request); err != nil {
+		return nil, err
+	}
+	endRead, err := r.reservePeerMemory(ctx, local, request)
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
+	result := o.callLocal(ctx, r, local, request)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if result.err != nil && !errors.Is(result.err, segmentstore.ErrNotHeld) {
+		return nil, result.err
+	}
+	reply := new(peerReply[Reply])
+	if result.err == nil {
+		reply.Reply = result.reply
+	}
+	if versions := result.coverage.getVersions(); versions != envelope.CoverageVersions {
+		reply.Changes = &coverageChanges{Versions: versions}
+		for i, part := range result.coverage {
+			if envelope.CoverageVersions[i] != part.version {
+				reply.Changes.Parts[i] = part.encoded
+			}
+		}
+	}
+	return reply, nil
+}
+
+// peerCalls is the calls of one attempt. Only one goroutine uses it.
+type peerCalls[Reply any] struct {
+	reader   *Reader
+	local    *localStore
+	envelope peerRequest[cbor.RawMessage]
+	// procedure is empty for a pipelined operation. Otherwise ctx ends its HTTP/2 requests.
+	procedure string
+	ctx       context.Context
+	cancel    context.CancelFunc
+
+	deadline time.Time
+	timer    *time.Timer // fires at deadline, and each silenceCheckInterval before
+	arrivals chan arrival[Reply]
+	pending  []*peer
+	// isExpired is true once deadline has passed, or only silent peers remain. Each pending call then fails.
+	isExpired bool
+}
+
+// arrival is the reply of a peer, which may still be encoded, or an error.
+type arrival[Reply any] struct {
+	peer    *peer
+	covered *storeCoverage // whose versions the request had
+	encoded []byte
+	reply   *peerReply[Reply]
+	err     error
+}
+
+// prepareCalls allows one call to each of peerCount peers. The caller must call finish.
+func (o operation[Request, Reply]) prepareCalls(r *Reader, local *localStore, deadline time.Time, peerCount int, request *Request) *peerCalls[Reply] {
+	calls := &peerCalls[Reply]{
+		reader: r, local: local, envelope: o.newEnvelope(r, local, request),
+		deadline: deadline, timer: time.NewTimer(min(time.Until(deadline), silenceCheckInterval)),
+		arrivals: make(chan arrival[Reply], peerCount),
+	}
+	if !o.isPipelined() {
+		calls.procedure = o.getProcedure()
+		calls.ctx, calls.cancel = context.WithCancel(context.Background())
+	}
+	return calls
+}
+
+func (o operation[Request, Reply]) newEnvelope(r *Reader, local *localStore, request *Request) peerRequest[cbor.RawMessage] {
+	encoded, _ := transport.Codec{}.Marshal(request) // Requests have only encodable fields.
+	return peerRequest[cbor.RawMessage]{Operation: o.name, IdentityHash: local.identityHash, NodeID: r.getNodeID(), Request: encoded}
+}
+
+// addressTo returns envelope for target, and the coverage whose versions it has.
+func (p *peer) addressTo(envelope peerRequest[cbor.RawMessage]) (*peerRequest[cbor.RawMessage], *storeCoverage) {
+	covered := p.coverage.Load()
+	if envelope.StoreName = p.Name; covered != nil {
+		envelope.CoverageVersions = covered.getVersions()
+	}
+	return &envelope, covered
+}
+
+func requestReply[Reply any](ctx context.Context, r *Reader, target *peer, procedure string, template peerRequest[cbor.RawMessage]) arrival[Reply] {
+	envelope, covered := target.addressTo(template)
+	reply, err := transport.Call[peerRequest[cbor.RawMessage], peerReply[Reply]](ctx, r.httpClient, target.Address, procedure, envelope)
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		target.markFailed()
+	}
+	return arrival[Reply]{peer: target, covered: covered, reply: reply, err: err}
+}
+
+// callPeer makes one attempt at an operation that is not pipelined.
+func (o operation[Request, Reply]) callPeer(ctx context.Context, r *Reader, local *localStore, target *peer, request *Request) outcome[Reply] {
+	result := requestReply[Reply](ctx, r, target, o.getProcedure(), o.newEnvelope(r, local, request))
+	return result.getOutcome(local)
+}
+
+func (c *peerCalls[Reply]) start(targets []*peer) {
+	c.pending = append(c.pending, targets...)
+	for _, target := range targets {
+		if c.procedure != "" {
+			go func() { c.arrivals <- requestReply[Reply](c.ctx, c.reader, target, c.procedure, c.envelope) }()
+			continue
+		}
+		envelope, covered := target.addressTo(c.envelope)
+		encoded, _ := transport.Codec{}.Marshal(envelope) // cannot fail for this type
+		target.pipeline.Send(encoded, func(reply []byte, err error) {
+			if err != nil {
+				target.markFailed()
+			}
+			c.arrivals <- arrival[Reply]{peer: target, covered: covered, encoded: reply, err: err}
+		})
+	}
+}
+
+// receive returns the outcome of one pending call. It returns false if hedgeTimeout, which may be nil, fires first or ctx ends.
+func (c *peerCalls[Reply]) receive(ctx context.Context, hedgeTimeout <-chan time.Time) (_ outcome[Reply], isReceived bool) {
+	for !c.isExpired {
+		select {
+		case result := <-c.arrivals:
+			c.pending = slices.DeleteFunc(c.pending, func(p *peer) bool { return p == result.peer })
+			return result.getOutcome(c.local), true
+		case <-c.timer.C:
+			// A request that waited for silent peers would hold memory that others need.
+			isAnswerExpected := hedgeTimeout != nil || slices.ContainsFunc(c.pending, func(p *peer) bool { return !p.pipeline.IsSilent() })
+			c.isExpired = !isAnswerExpected || !time.Now().Before(c.deadline)
+			c.timer.Reset(min(time.Until(c.deadline), silenceCheckInterval))
+		case <-hedgeTimeout:
+			return outcome[Reply]{}, false
+		case <-ctx.Done():
+			return outcome[Reply]{}, false
+		}
+	}
+	result := arrival[Reply]{peer: c.pending[0], err: context.DeadlineExceeded}
+	c.pending = c.pending[1:]
+	result.peer.markFailed()
+	return result.getOutcome(c.local), true
+}
+
+// getOutcome returns an error, or both a reply and a coverage.
+func (a *arrival[Reply]) getOutcome(local *localStore) outcome[Reply] {
+	if a.err == nil && a.reply == nil {
+		a.reply = new(peerReply[Reply])
+		if a.err = (transport.Codec{}).Unmarshal(a.encoded, a.reply); a.reply.Error != "" {
+			a.err = errors.New(a.reply.Error)
+			a.peer.markFailed()
+		}
+	}
+	if a.err == nil && a.reply.Changes != nil {
+		if a.covered, a.err = a.covered.update(a.reply.Changes.Versions, a.reply.Changes.Parts, local.segmentSize); a.err == nil {
+			a.peer.coverage.Store(a.covered)
+		}
+	}
+	if a.err == nil && (a.reply.Reply == nil || a.covered == nil) {
+		a.err = segmentstore.ErrNotHeld
+	}
+	if a.err != nil {
+		return outcome[Reply]{peer: a.peer, err: fmt.Errorf("store %s: %w", a.peer.Name, a.err)}
+	}
+	return outcome[Reply]{peer: a.peer, reply: a.reply.Reply, coverage: a.covered}
+}
+
+func (c *peerCalls[Reply]) finish() {
+	c.timer.Stop()
+	switch {
+	case c.cancel == nil:
+	case len(c.pending) == 0:
+		c.cancel()
+	default:
+		time.AfterFunc(stragglerTimeout, c.cancel)
+	}
+}
+
+func (p *peer) markFailed() { p.failedAt.Store(new(time.Now())) }

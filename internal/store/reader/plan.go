@@ -1,0 +1,145 @@
+package reader
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
+)
+
+// planLifetime is how long searches share one selection of peers, which takes a millisecond at full size.
+const planLifetime = 100 * time.Millisecond
+
+// searchPlan is the peers that a search asks first: together with this store they covered, when they last replied,
+// whatever the healthy peers did. It is a hint. Only the coverage in the replies to a search proves its result.
+type searchPlan struct {
+	peers   []*peer
+	endTime time.Time
+}
+
+type planCache struct {
+	mutex   sync.Mutex // held to replace current
+	current atomic.Pointer[searchPlan]
+}
+
+// splitPeers returns the peers that are expected to complete a search of required, and the others.
+func (r *Reader) splitPeers(local *localStore, own *storeCoverage, required chain.Range) (planned, others []*peer) {
+	peers, plan := *r.peers.Load(), r.plans.current.Load()
+	if (plan == nil || time.Now().After(plan.endTime)) && r.plans.mutex.TryLock() {
+		plan = &searchPlan{peers: selectCover(own, peers, r.options.Name, local.segmentSize), endTime: time.Now().Add(planLifetime)}
+		r.plans.current.Store(plan)
+		r.plans.mutex.Unlock()
+	}
+	for _, current := range peers {
+		covered := current.coverage.Load()
+		switch isPlanned := plan == nil || slices.Contains(plan.peers, current); {
+		case isPlanned && !current.isHealthy(): // It has failed since, so the plan has a gap.
+			return peers, nil
+		case isPlanned && (covered == nil || covered.overlaps(required)):
+			planned = append(planned, current)
+		default:
+			others = append(others, current)
+		}
+	}
+	return planned, others
+}
+
+// selectCover returns healthy peers, none of which is redundant, that with own cover what all healthy peers do. own may be nil.
+// The order in which it drops peers depends on storeName, so that the replicas share the searches of different stores.
+func selectCover(own *storeCoverage, peers []*peer, storeName string, size chain.SegmentSize) (selected []*peer) {
+	type candidate struct {
+		*peer
+		parts []*coverage
+		rank  uint64
+	}
+	var candidates []candidate
+	var counts copyCounts
+	if own != nil {
+		counts.addParts(own[:index.PartUnstitched], 1)
+	}
+	for _, current := range peers {
+		switch covered := current.coverage.Load(); {
+		case !current.isHealthy():
+		case covered == nil:
+			selected = append(selected, current)
+		default:
+			candidates = append(candidates, candidate{current, covered[:index.PartUnstitched], xxhash.Sum64String(storeName + "/" + current.Name)})
+			counts.addParts(covered[:index.PartUnstitched], 1)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	for _, current := range candidates {
+		if counts.addParts(current.parts, -1); !counts.coversParts(current.parts, size) {
+			counts.addParts(current.parts, 1)
+			selected = append(selected, current.peer)
+		}
+	}
+	return selected
+}
+
+// copyCounts counts the copies in a set of coverages.
+type copyCounts struct {
+	full    []int16             // by the index of an aligned range
+	partial map[chain.Range]int // of the coverage.partialRanges
+}
+
+// visitFullRanges calls visit with the index of each aligned range that c covers entirely, until it returns false.
+func (c *coverage) visitFullRanges(visit func(int) bool) bool {
+	for i, word := range c.fullWords {
+		for ; word != 0; word &= word - 1 {
+			if !visit((c.firstWord+i)*wordBits + bits.TrailingZeros64(word)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (c *copyCounts) addParts(parts []*coverage, change int16) {
+	if c.partial == nil {
+		c.partial = map[chain.Range]int{}
+	}
+	for _, part := range parts {
+		c.full = append(c.full, make([]int16, max((part.firstWord+len(part.fullWords))*wordBits-len(c.full), 0))...)
+		part.visitFullRanges(func(i int) bool {
+			c.full[i] += change
+			return true
+		})
+		for _, ledgers := range part.partialRanges {
+			c.partial[ledgers] += int(change)
+		}
+	}
+}
+
+// coversParts reports whether every range of parts, which were added before, has a copy. It may miss one that is split differently.
+func (c *copyCounts) coversParts(parts []*coverage, size chain.SegmentSize) bool {
+	isCovered := func(ledgers chain.Range) bool {
+		i := size.Index(ledgers.First)
+		return c.partial[ledgers] > 0 || (i < len(c.full) && c.full[i] > 0)
+	}
+	return !slices.ContainsFunc(parts, func(part *coverage) bool {
+		return !part.visitFullRanges(func(i int) bool { return c.full[i] > 0 }) ||
+			slices.ContainsFunc(part.partialRanges, func(ledgers chain.Range) bool { return !isCovered(ledgers) })
+	})
+}
+
+func (c *storeCoverage) overlaps(ledgers chain.Range) bool {
+	return slices.ContainsFunc(c[:], func(part *coverage) bool {
+		i := sort.Search(len(part.ranges), func(i int) bool { return part.ranges[i].Last >= ledgers.First })
+		return i < len(part.ranges) && part.ranges[i].First <= ledgers.Last
+	})
+}
+
+// isHealthy reports whether the peer is connected and has not failed recently.
+func (p *peer) isHealthy() bool {
+	failedAt := p.failedAt.Load()
+	return p.isConnected.Load() && (failedAt == nil || time.Since(*failedAt) > avoidDuration)
+}

@@ -1,0 +1,44 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"ledgersync/internal/store/reader"
+)
+
+func TestPausedStoresDelayASearchBriefly(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newChain(t, 6)
+		_, stores := startReplicatedCluster(t, source)
+		// searchForSeconds returns the longest of the searches that it starts ten times a second, and the time that they took in all.
+		searchForSeconds := func(seconds int, expected error) (longest, total time.Duration) {
+			for end := time.Now().Add(time.Duration(seconds) * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				start := time.Now()
+				_, err := stores[0].reader.FindTransactionUpTo(t.Context(), absentHash, source.GetRange().Last)
+				requireError(t, err, expected)
+				longest, total = max(longest, time.Since(start)), total+time.Since(start)
+			}
+			return longest, total
+		}
+		for _, paused := range stores[1:] { // The plan has one of them.
+			searchForSeconds(2, reader.ErrNotFound)
+			paused.host.setPaused(true)
+			if longest, total := searchForSeconds(10, reader.ErrNotFound); longest > 50*time.Millisecond || total > 500*time.Millisecond {
+				t.Errorf("%s is paused: a search took up to %v, and all took %v", paused.Name, longest, total)
+			}
+			paused.host.setPaused(false)
+		}
+		stores[1].host.setPaused(true)
+		stores[2].host.setPaused(true)
+		if longest, _ := searchForSeconds(6, reader.ErrUnavailable); longest > 5*time.Second {
+			t.Errorf("without a copy, a refusal took %v", longest)
+		}
+		if longest, _ := searchForSeconds(20, reader.ErrUnavailable); longest > 1200*time.Millisecond {
+			t.Errorf("once the stores are known to be silent, a refusal took %v", longest)
+		}
+		stores[2].host.setPaused(false)
+		time.Sleep(100 * time.Millisecond)
+		searchForSeconds(1, reader.ErrNotFound)
+	})
+}
