@@ -45,7 +45,9 @@ type eventSource interface {
 func (h *Handler) runAdmitted(request *http.Request, compute func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
 	defer cancel()
-	return h.newReplyWriter(nil, request).produce(ctx, costOfParallelReads, compute)
+	cost := costOfParallelReads
+	cost.isNeverRefused = true // The SDKs end a stream at a 503, and the number of streams has its own limit.
+	return h.newReplyWriter(nil, request).produce(ctx, cost, compute)
 }
 
 // eventStream is an open reply of server-sent events. While it waits for the client or a ledger, it holds no ledger and no grant.

@@ -37,6 +37,8 @@ type memoryCost struct {
 	sizeBytes         int64
 	// isStream is true for a reply that cannot be resumed. It keeps its memory while the client reads, from a budget that no query needs.
 	isStream bool
+	// isNeverRefused makes the request wait for memory even while the store is overloaded.
+	isNeverRefused bool
 }
 
 var (

@@ -24,7 +24,7 @@ func (a *attempt) acquirePermit(isStarted bool) error {
 	if !isKnown {
 		limiter, _ = a.handler.limiters.LoadOrStore(class, new(admission.Limiter))
 	}
-	if a.permit = limiter.(*admission.Limiter).Acquire(isStarted); a.permit == nil {
+	if a.permit = limiter.(*admission.Limiter).Acquire(isStarted || a.cost.isNeverRefused); a.permit == nil {
 		return errOverloaded
 	}
 	return nil
