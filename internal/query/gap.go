@@ -33,7 +33,8 @@ func (h *Handler) searchNewestAfterGap(ctx context.Context, keySets []index.KeyS
 	return newest, gap, err
 }
 
-// hasAllSubentries reports whether versions, the account's entry and trust lines as the ledgers after gap give them, lack no live trust line.
+// hasAllSubentries reports whether versions, the account's entry and trust lines as the ledgers after gap give them,
+// lack no live trust line.
 func (h *Handler) hasAllSubentries(ctx context.Context, account [32]byte, versions []entryVersion, gap, asOf chain.Sequence) (bool, error) {
 	if versions[0].Ledger <= gap || versions[0].Entry == nil { // A merged account has no subentries.
 		return versions[0].Ledger > gap, nil

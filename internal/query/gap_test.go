@@ -67,7 +67,8 @@ func TestGapRefusesOnlyTheQueriesThatNeedIt(t *testing.T) {
 			expected, actual := whole.sendRequest(http.MethodGet, path, ""), damaged.sendRequest(http.MethodGet, path, "")
 			isEqual := bytes.Equal(actual.body, expected.body)
 			if actual.statusCode != expectedStatus || isEqual == (expectedStatus == http.StatusServiceUnavailable) {
-				t.Errorf("%s: expected status %d, actual %d with %s; without the gap %s", path, expectedStatus, actual.statusCode, actual.body, expected.body)
+				t.Errorf("%s: expected status %d, actual %d with %s; without the gap %s",
+					path, expectedStatus, actual.statusCode, actual.body, expected.body)
 			}
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"iter"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +79,7 @@ type Backend interface {
 	SearchMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) ([]index.Candidate, uint64, error)
 	CountMembers(ctx context.Context, list index.List, within chain.Range) (int, error)
 	ReadMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) ([]reader.EntryVersion, uint64, error)
-	SearchNewestAfterGap(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, chain.Sequence, error)
+	SearchNewestAfterGap(ctx context.Context, keys []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, chain.Sequence, error)
 	SearchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error)
 	ReadBalances(ctx context.Context, selections []reader.BalanceSelection) ([]reader.EntryVersion, error)
 	SearchHolders(ctx context.Context, asset ledgerview.Asset, after index.Holder, asOf chain.Sequence, limit int) ([]index.Holder, error)

@@ -43,7 +43,8 @@ func listOwningLists(data xdr.LedgerEntryData) (lists []index.List) {
 		}
 		lists = append(lists, index.NewAssetClaimableList(ledgerview.NewAsset(data.ClaimableBalance.Asset)))
 	case xdr.LedgerEntryTypeLiquidityPool:
-		for _, asset := range []xdr.Asset{data.LiquidityPool.Body.ConstantProduct.Params.AssetA, data.LiquidityPool.Body.ConstantProduct.Params.AssetB} {
+		parameters := data.LiquidityPool.Body.ConstantProduct.Params
+		for _, asset := range []xdr.Asset{parameters.AssetA, parameters.AssetB} {
 			lists = append(lists, index.NewAssetPoolList(ledgerview.NewAsset(asset)))
 		}
 	case xdr.LedgerEntryTypeContractData:
@@ -59,7 +60,7 @@ func listOwningLists(data xdr.LedgerEntryData) (lists []index.List) {
 	return lists
 }
 
-// requireMembers compares every list with the entries that the ledgers up to asOf created, and returns the number of live entries by list kind.
+// requireMembers compares every list with the entries that the ledgers up to asOf created, and counts the live entries by list kind.
 func requireMembers(t *testing.T, backend query.Backend, source *testChain, asOf chain.Sequence, limit int) map[string]int {
 	lists, keysByList, state := map[string]index.List{}, map[string]map[string]bool{}, map[string][]byte{}
 	for sequence := chain.Sequence(1); sequence <= asOf; sequence++ {

@@ -98,7 +98,8 @@ func TestRefusedRPCRequestHasStatus503(t *testing.T) {
 			response := httptest.NewRecorder()
 			handler.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/rpc", strings.NewReader(body)))
 			hasRetryAfter := response.Header().Get("Retry-After") != ""
-			if response.Code != expected || hasRetryAfter != (expected != http.StatusOK) || !strings.Contains(response.Body.String(), `"unavailable"`) {
+			hasRPCError := strings.Contains(response.Body.String(), `"unavailable"`)
+			if response.Code != expected || hasRetryAfter != (expected != http.StatusOK) || !hasRPCError {
 				t.Errorf("%s: expected status %d and an RPC error, actual %d %v %s", body, expected, response.Code, response.Header(), response.Body)
 			}
 		}

@@ -66,11 +66,12 @@ func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledg
 	b.participants.startLedger(ledger.Meta != nil)
 	err := ledgerview.VisitResults(ledger.Results, b.addResult)
 	if err == nil && ledger.Meta != nil { // The meta gives the outcomes of the envelopes, so it goes first.
-		err = ledgerview.VisitLedgerMeta(ledger.Meta, ledgerview.MetaVisitor{VisitEvent: b.addEvent, VisitChange: func(change *ledgerview.Change) {
+		visitor := ledgerview.MetaVisitor{VisitEvent: b.addEvent, VisitChange: func(change *ledgerview.Change) {
 			if b.addChange(change); visitChange != nil {
 				visitChange(change)
 			}
-		}})
+		}}
+		err = ledgerview.VisitLedgerMeta(ledger.Meta, visitor)
 	}
 	if err == nil {
 		b.envelopes, err = archive.AppendEnvelopes(b.envelopes[:0], ledger.Transactions)

@@ -121,7 +121,7 @@ func writeLedgerGaps(writer *bitWriter, entries []Entry) {
 	}
 }
 
-// writeFlags writes the distinct values of the flags, and for each later entry whether its value differs from the one before, and its index.
+// writeFlags writes the distinct values of the flags, and for each later entry whether its value has changed, and to which.
 func writeFlags(writer *bitWriter, entries []Entry) (union Flags) {
 	var values [math.MaxUint8 + 1]Flags
 	var numbers [math.MaxUint8 + 1]uint16 // by value: 1 + its index in values

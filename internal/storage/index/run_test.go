@@ -140,7 +140,7 @@ func BenchmarkIndex(b *testing.B) {
 					ledger := chain.Sequence(1 + 256*i + j*256/transactionCount)
 					entries = append(entries, Entry{Key: getKey(kindTransaction, uint64(i*transactionCount+j)), Ledger: ledger})
 					for _, account := range []uint64{accounts.Uint64(), accounts.Uint64()} {
-						entries = append(entries, Entry{Key: getKey(kindAccount, account), Ledger: ledger}, Entry{Key: getKey(kindEntry, account), Ledger: ledger})
+						entries = append(entries, newEntry(getKey(kindAccount, account), ledger), newEntry(getKey(kindEntry, account), ledger))
 					}
 				}
 				runs[i] = encodeRun(entries)

@@ -23,31 +23,27 @@ const (
 	silenceCheckInterval = 100 * time.Millisecond
 )
 
-// pipelinedRequest is implemented by a request whose reply is small and takes less than readTimeout.
+// isPipelined reports whether the reply to request is small, and takes less than readTimeout.
 // The others are HTTP/2 requests, so that a large reply does not delay the small ones behind it.
-type pipelinedRequest interface{ usePipeline() }
+func isPipelined(request any) bool {
+	switch request := request.(type) {
+	case *findHashRequest, *findBucketRequest, *findTimeRequest, *searchRequest, *newestRequest, *holdersRequest, *heldAssetsRequest,
+		*membersRequest, *readBalancesRequest, *readEntriesRequest, *readExcerptRequest:
+		return true
+	case *readLedgersRequest:
+		return request.Range.Count() == 1
+	}
+	return false
+}
 
-func (*findHashRequest) usePipeline()     {}
-func (*findBucketRequest) usePipeline()   {}
-func (*findTimeRequest) usePipeline()     {}
-func (*searchRequest) usePipeline()       {}
-func (*newestRequest) usePipeline()       {}
-func (*holdersRequest) usePipeline()      {}
-func (*heldAssetsRequest) usePipeline()   {}
-func (*membersRequest) usePipeline()      {}
-func (*readBalancesRequest) usePipeline() {}
-func (*readEntriesRequest) usePipeline()  {}
-func (*readExcerptRequest) usePipeline()  {}
-
-// peerRequest has a Request, which is cbor.RawMessage in a pipeline.
-type peerRequest[Request any] struct {
+type peerRequest struct {
 	_                struct{} `cbor:",toarray"`
 	Operation        string
 	IdentityHash     uint64
 	NodeID           string
 	StoreName        string                  // of the store that the caller expects at this address
 	CoverageVersions [index.PartCount]uint64 // of the parts that the caller has cached
-	Request          Request
+	Request          cbor.RawMessage         // encoded once for all peers
 }
 
 type peerReply[Reply any] struct {
@@ -63,30 +59,22 @@ type coverageChanges struct {
 	Parts    [index.PartCount][]byte // a part is empty if the caller has its version
 }
 
-type pipelineHandler func(context.Context, *peerRequest[cbor.RawMessage]) (any, error)
+type pipelineHandler func(context.Context, *peerRequest) (any, error)
 
 func (o operation[Request, Reply]) getProcedure() string { return "/ledgersync.Store/" + o.name }
 
-func (o operation[Request, Reply]) isPipelined() bool {
-	_, isPipelined := any((*Request)(nil)).(pipelinedRequest)
-	return isPipelined
-}
-
 func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
-	serve := func(ctx context.Context, envelope *peerRequest[cbor.RawMessage]) (*peerReply[Reply], error) {
+	serve := func(ctx context.Context, envelope *peerRequest) (*peerReply[Reply], error) {
 		return o.servePeer(ctx, r, envelope)
 	}
-	if o.isPipelined() {
-		r.pipelineHandlers[o.name] = func(ctx context.Context, envelope *peerRequest[cbor.RawMessage]) (any, error) {
-			return serve(ctx, envelope)
-		}
-	} else {
-		transport.HandleCall(mux, o.getProcedure(), serve)
+	transport.HandleCall(mux, o.getProcedure(), serve)
+	r.pipelineHandlers[o.name] = func(ctx context.Context, envelope *peerRequest) (any, error) {
+		return serve(ctx, envelope)
 	}
 }
 
 func (r *Reader) servePipeline(ctx context.Context, request []byte) (encoded []byte) {
-	var envelope peerRequest[cbor.RawMessage]
+	var envelope peerRequest
 	var reply any
 	err := transport.Codec{}.Unmarshal(request, &envelope)
 	if handler := r.pipelineHandlers[envelope.Operation]; err == nil && handler == nil {
@@ -103,7 +91,7 @@ func (r *Reader) servePipeline(ctx context.Context, request []byte) (encoded []b
 	return encoded
 }
 
-func (o operation[Request, Reply]) servePeer(ctx context.Context, r *Reader, envelope *peerRequest[cbor.RawMessage]) (*peerReply[Reply], error) {
+func (o operation[Request, Reply]) servePeer(ctx context.Context, r *Reader, envelope *peerRequest) (*peerReply[Reply], error) {
 	local, err := r.getLocal()
 	if err != nil {
 		return nil, err
@@ -149,7 +137,7 @@ func (o operation[Request, Reply]) servePeer(ctx context.Context, r *Reader, env
 type peerCalls[Reply any] struct {
 	reader   *Reader
 	local    *localStore
-	envelope peerRequest[cbor.RawMessage]
+	envelope peerRequest
 	// procedure is empty for a pipelined operation. Otherwise ctx ends its HTTP/2 requests.
 	procedure string
 	ctx       context.Context
@@ -165,34 +153,36 @@ type peerCalls[Reply any] struct {
 
 // arrival is the reply of a peer, which may still be encoded, or an error.
 type arrival[Reply any] struct {
-	peer    *peer
-	covered *storeCoverage // whose versions the request had
-	encoded []byte
-	reply   *peerReply[Reply]
-	err     error
+	peer      *peer
+	covered   *storeCoverage // whose versions the request had
+	startTime time.Time
+	encoded   []byte
+	reply     *peerReply[Reply]
+	err       error
 }
 
 // prepareCalls allows one call to each of peerCount peers. The caller must call finish.
-func (o operation[Request, Reply]) prepareCalls(r *Reader, local *localStore, deadline time.Time, peerCount int, request *Request) *peerCalls[Reply] {
+func (o operation[Request, Reply]) prepareCalls(r *Reader, local *localStore, deadline time.Time, peerCount int, request *Request,
+) *peerCalls[Reply] {
 	calls := &peerCalls[Reply]{
 		reader: r, local: local, envelope: o.newEnvelope(r, local, request),
 		deadline: deadline, timer: time.NewTimer(min(time.Until(deadline), silenceCheckInterval)),
 		arrivals: make(chan arrival[Reply], peerCount),
 	}
-	if !o.isPipelined() {
+	if !isPipelined(request) {
 		calls.procedure = o.getProcedure()
 		calls.ctx, calls.cancel = context.WithCancel(context.Background())
 	}
 	return calls
 }
 
-func (o operation[Request, Reply]) newEnvelope(r *Reader, local *localStore, request *Request) peerRequest[cbor.RawMessage] {
+func (o operation[Request, Reply]) newEnvelope(r *Reader, local *localStore, request *Request) peerRequest {
 	encoded, _ := transport.Codec{}.Marshal(request) // Requests have only encodable fields.
-	return peerRequest[cbor.RawMessage]{Operation: o.name, IdentityHash: local.identityHash, NodeID: r.getNodeID(), Request: encoded}
+	return peerRequest{Operation: o.name, IdentityHash: local.identityHash, NodeID: r.getNodeID(), Request: encoded}
 }
 
 // addressTo returns envelope for target, and the coverage whose versions it has.
-func (p *peer) addressTo(envelope peerRequest[cbor.RawMessage]) (*peerRequest[cbor.RawMessage], *storeCoverage) {
+func (p *peer) addressTo(envelope peerRequest) (*peerRequest, *storeCoverage) {
 	covered := p.coverage.Load()
 	if envelope.StoreName = p.Name; covered != nil {
 		envelope.CoverageVersions = covered.getVersions()
@@ -200,23 +190,26 @@ func (p *peer) addressTo(envelope peerRequest[cbor.RawMessage]) (*peerRequest[cb
 	return &envelope, covered
 }
 
-func requestReply[Reply any](ctx context.Context, r *Reader, target *peer, procedure string, template peerRequest[cbor.RawMessage]) arrival[Reply] {
+func requestReply[Reply any](ctx context.Context, r *Reader, target *peer, procedure string, template peerRequest) arrival[Reply] {
 	envelope, covered := target.addressTo(template)
-	reply, err := transport.Call[peerRequest[cbor.RawMessage], peerReply[Reply]](ctx, r.httpClient, target.Address, procedure, envelope)
+	startTime := time.Now()
+	reply, err := transport.Call[peerRequest, peerReply[Reply]](ctx, r.httpClient, target.Address, procedure, envelope)
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		target.markFailed()
 	}
-	return arrival[Reply]{peer: target, covered: covered, reply: reply, err: err}
+	return arrival[Reply]{peer: target, covered: covered, startTime: startTime, reply: reply, err: err}
 }
 
-// callPeer makes one attempt at an operation that is not pipelined.
-func (o operation[Request, Reply]) callPeer(ctx context.Context, r *Reader, local *localStore, target *peer, request *Request) outcome[Reply] {
+// callPeer makes one attempt, as an HTTP/2 request.
+func (o operation[Request, Reply]) callPeer(ctx context.Context, r *Reader, local *localStore, target *peer, request *Request,
+) outcome[Reply] {
 	result := requestReply[Reply](ctx, r, target, o.getProcedure(), o.newEnvelope(r, local, request))
 	return result.getOutcome(local)
 }
 
 func (c *peerCalls[Reply]) start(targets []*peer) {
 	c.pending = append(c.pending, targets...)
+	startTime := time.Now()
 	for _, target := range targets {
 		if c.procedure != "" {
 			go func() { c.arrivals <- requestReply[Reply](c.ctx, c.reader, target, c.procedure, c.envelope) }()
@@ -228,7 +221,7 @@ func (c *peerCalls[Reply]) start(targets []*peer) {
 			if err != nil {
 				target.markFailed()
 			}
-			c.arrivals <- arrival[Reply]{peer: target, covered: covered, encoded: reply, err: err}
+			c.arrivals <- arrival[Reply]{peer: target, covered: covered, startTime: startTime, encoded: reply, err: err}
 		})
 	}
 }
@@ -238,6 +231,9 @@ func (c *peerCalls[Reply]) receive(ctx context.Context, hedgeTimeout <-chan time
 	for !c.isExpired {
 		select {
 		case result := <-c.arrivals:
+			if result.err == nil {
+				c.reader.latency.addSample(time.Since(result.startTime))
+			}
 			c.pending = slices.DeleteFunc(c.pending, func(p *peer) bool { return p == result.peer })
 			return result.getOutcome(c.local), true
 		case <-c.timer.C:

@@ -20,13 +20,11 @@ const (
 	// markTimeout is how long a read waits for a holder to learn that its segment is stitched.
 	// The watermark needs only a majority of the stores, so a client can hear of it first.
 	markTimeout = leaderTimeout
-	// hedgeDelay is how long a read waits for one holder before it also asks the next.
-	hedgeDelay = protocol.HeartbeatInterval / 10
 	// avoidDuration is how long a peer that failed is asked last.
 	avoidDuration = firstAttemptTimeout
 	// stragglerTimeout lets the calls that are no longer needed finish, which is
 	// cheaper than a stream reset and refreshes the peer's coverage.
-	stragglerTimeout = 4 * hedgeDelay
+	stragglerTimeout = 4 * minHedgeDelay
 )
 
 // retryDelays precede the later attempts. A segment that moves or is superseded
@@ -125,7 +123,7 @@ func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
 }
 
 // hedge starts the next stage whenever the earlier ones have failed or taken
-// hedgeDelay, and returns the first reply, or nil.
+// the hedge delay, and returns the first reply, or nil.
 func (c *peerCalls[Reply]) hedge(ctx context.Context, stages [][]*peer) (_ *Reply, cause error) {
 	for startedCount := 0; len(c.pending) > 0 || startedCount < len(stages); {
 		var hedgeTimeout <-chan time.Time
@@ -134,7 +132,7 @@ func (c *peerCalls[Reply]) hedge(ctx context.Context, stages [][]*peer) (_ *Repl
 			startedCount++
 		}
 		if startedCount < len(stages) {
-			hedgeTimeout = time.After(hedgeDelay)
+			hedgeTimeout = time.After(c.reader.latency.getHedgeDelay())
 		}
 		switch result, isReceived := c.receive(ctx, hedgeTimeout); {
 		case isReceived && result.err == nil:
@@ -199,7 +197,7 @@ func (s *searchAttempt[Request, Reply]) addOutcome(result outcome[Reply]) {
 	s.gap = s.covered.findGap(s.required)
 }
 
-// run asks the planned peers, and the others once one of these fails, takes hedgeDelay longer than the one before, or leaves a gap.
+// run asks the planned peers, and the others once one of these fails, is late, or leaves a gap.
 func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, local *localStore, deadline time.Time) error {
 	s.covered = newCoverageUnion(s.required, local.segmentSize)
 	own := s.callLocal(ctx, r, local, s.request)
@@ -209,7 +207,7 @@ func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, loca
 	planned, others := r.splitPeers(local, own.coverage, s.required)
 	calls := s.prepareCalls(r, local, deadline, len(planned)+len(others), s.request)
 	defer calls.finish()
-	hedge := time.NewTimer(hedgeDelay)
+	hedge := time.NewTimer(r.latency.getHedgeDelay())
 	defer hedge.Stop()
 	hedgeTimeout := hedge.C
 	var slowPeers []*peer // those that were pending when the hedge started
@@ -227,7 +225,7 @@ func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, loca
 		if result, isReceived := calls.receive(ctx, hedgeTimeout); !isReceived {
 			slowPeers = slices.Clone(calls.pending)
 		} else if s.addOutcome(result); len(others) > 0 {
-			hedge.Reset(hedgeDelay)
+			hedge.Reset(r.latency.getHedgeDelay())
 		}
 	}
 	return s.finish(ctx, r, local, slices.DeleteFunc(slowPeers, func(p *peer) bool { return !slices.Contains(calls.pending, p) }))

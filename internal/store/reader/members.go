@@ -113,7 +113,8 @@ func (r *Reader) readMembers(ctx context.Context, request membersRequest) (versi
 	return versions, next, nil
 }
 
-// readLastCreated returns the live versions of the entries that the last ledger of each candidate created, except those in seenKeys, to which it adds.
+// readLastCreated returns the live versions of the entries that the last ledger of each candidate created,
+// except those in seenKeys, to which it adds.
 func (r *Reader) readLastCreated(ctx context.Context, list index.List, candidates []index.Candidate, asOf chain.Sequence,
 	seenKeys map[string]bool,
 ) ([]EntryVersion, error) {

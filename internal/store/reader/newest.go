@@ -42,8 +42,8 @@ func (r *Reader) SearchNewest(ctx context.Context, keySets []index.KeySet, asOf 
 	return newest, searchNewestOperation.search(ctx, r, chain.Range{First: 1, Last: asOf}, request, request.newMerge(newest))
 }
 
-// SearchNewestAfterGap is SearchNewest for the ledgers that the healthy stores cover at present: those after gap, which is 0 if that is all.
-// A result at or below gap may be outdated.
+// SearchNewestAfterGap is SearchNewest for the ledgers that the healthy stores cover at present:
+// those after gap, which is 0 if that is all. A result at or below gap may be outdated.
 func (r *Reader) SearchNewestAfterGap(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (
 	newest map[index.Key]chain.Sequence, gap chain.Sequence, err error,
 ) {

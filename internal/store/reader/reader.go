@@ -74,6 +74,7 @@ type Reader struct {
 	ctx              context.Context // ends at Close
 	cancel           context.CancelFunc
 	plans            planCache
+	latency          latencyEstimate
 	cache            *ledgerCache
 	deriver          *derivation.Deriver
 	peerMemory       *admission.Budget

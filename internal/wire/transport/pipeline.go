@@ -27,7 +27,7 @@ const (
 
 var (
 	errPipelineClosed = errors.New("the connection was closed")
-	errNoReply        = errors.New("no reply")
+	errNoReply        = errors.New("no reply within the timeout")
 )
 
 // frameWriter queues frames, and writes all that have accumulated at once. It is safe for concurrent use.
@@ -131,8 +131,8 @@ type Pipeline struct {
 
 	mutex   sync.Mutex
 	current *pipelineConn // nil while there is no connection
-	// hasTimedOut is true if SilenceTimeout has closed the last connection, and no reply has arrived since.
-	hasTimedOut bool
+	// silenceStart is when the first call since the last reply was sent, or zero.
+	silenceStart time.Time
 }
 
 // pipelineConn is one connection of a Pipeline, whose mutex guards its fields except writer.
@@ -152,14 +152,17 @@ func (p *Pipeline) Send(request []byte, deliver func(reply []byte, err error)) {
 	if p.current == nil {
 		ctx, cancel := context.WithCancelCause(p.Context)
 		p.current = &pipelineConn{pending: map[uint32]func([]byte, error){}, writer: frameWriter{isFlushing: true}, startTime: time.Now()}
-		p.current.timer = time.AfterFunc(p.SilenceTimeout, func() { cancel(fmt.Errorf("%w within %v", errNoReply, p.SilenceTimeout)) })
+		p.current.timer = time.AfterFunc(dialTimeout+handshakeTimeout+maxRoundTrip, func() { cancel(errNoReply) })
 		go p.runConn(ctx, cancel, p.current)
 	}
 	conn := p.current
-	switch len(conn.pending) {
-	case 0:
+	if p.silenceStart.IsZero() {
+		p.silenceStart = time.Now()
+	}
+	switch {
+	case len(conn.pending) == 0 && conn.stream != nil:
 		conn.timer.Reset(p.SilenceTimeout)
-	case maxPendingCalls:
+	case len(conn.pending) == maxPendingCalls:
 		deliver(nil, fmt.Errorf("%d calls are pending", maxPendingCalls))
 		return
 	}
@@ -170,11 +173,13 @@ func (p *Pipeline) Send(request []byte, deliver func(reply []byte, err error)) {
 	}
 }
 
-// IsSilent reports whether the peer is paused or cut off: it has left one connection unanswered, and the next for a tenth of that time.
+// IsSilent reports whether the peer is paused or cut off: it has not replied for SilenceTimeout, a tenth
+// of which the present connection has lasted.
 func (p *Pipeline) IsSilent() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.hasTimedOut && p.current != nil && time.Since(p.current.startTime) > p.SilenceTimeout/10
+	isOverdue := !p.silenceStart.IsZero() && time.Since(p.silenceStart) >= p.SilenceTimeout
+	return isOverdue && p.current != nil && time.Since(p.current.startTime) > p.SilenceTimeout/10
 }
 
 func (p *Pipeline) runConn(ctx context.Context, cancel context.CancelCauseFunc, conn *pipelineConn) {
@@ -183,6 +188,7 @@ func (p *Pipeline) runConn(ctx context.Context, cancel context.CancelCauseFunc, 
 		context.AfterFunc(ctx, func() { _ = stream.Close() })
 		p.mutex.Lock()
 		conn.stream = stream
+		conn.timer.Reset(p.SilenceTimeout)
 		p.mutex.Unlock()
 		go conn.writer.flush(stream)
 		err = p.deliverReplies(conn)
@@ -190,7 +196,9 @@ func (p *Pipeline) runConn(ctx context.Context, cancel context.CancelCauseFunc, 
 	cancel(decodeError(err))
 	p.mutex.Lock()
 	p.current = nil
-	p.hasTimedOut = len(conn.pending) > 0 && errors.Is(context.Cause(ctx), errNoReply)
+	if time.Since(p.silenceStart) < p.SilenceTimeout {
+		p.silenceStart = time.Time{}
+	}
 	p.mutex.Unlock()
 	conn.timer.Stop()
 	for _, deliver := range conn.pending {
@@ -231,7 +239,7 @@ func (p *Pipeline) deliverReplies(conn *pipelineConn) error {
 			timeout = idleTimeout
 		}
 		conn.timer.Reset(timeout)
-		p.hasTimedOut = false
+		p.silenceStart = time.Time{}
 		p.mutex.Unlock()
 		if deliver == nil {
 			return fmt.Errorf("reply has the ID %d, which no pending call has", id)

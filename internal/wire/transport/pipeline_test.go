@@ -29,8 +29,8 @@ func startPipeline(t *bubble.T) (_ *Pipeline, stopServer func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)
 	go func() { _ = Serve(ctx, listener, credentials, mux) }()
-	client := NewBulkClient(credentials)
-	return &Pipeline{Context: t.Context(), Client: client, Address: listener.Addr().String(), Path: "/echo", SilenceTimeout: time.Second}, cancel
+	client, address := NewBulkClient(credentials), listener.Addr().String()
+	return &Pipeline{Context: t.Context(), Client: client, Address: address, Path: "/echo", SilenceTimeout: time.Second}, cancel
 }
 
 func callPipeline(pipeline *Pipeline, request []byte) (reply []byte, err error) {
@@ -63,6 +63,9 @@ func TestPipelineMatchesRepliesToConcurrentCalls(t *testing.T) {
 func TestPipelineReconnectsAfterSilenceAndFailsWithoutAServer(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
 		pipeline, stopServer := startPipeline(t)
+		if _, err := callPipeline(pipeline, []byte{1}); err != nil {
+			t.Fatal(err)
+		}
 		start := time.Now()
 		if _, err := callPipeline(pipeline, nil); !errors.Is(err, errNoReply) || time.Since(start) != pipeline.SilenceTimeout {
 			t.Fatalf("expected errNoReply after %v, actual %v after %v", pipeline.SilenceTimeout, err, time.Since(start))
