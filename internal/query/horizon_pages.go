@@ -6,7 +6,6 @@ import (
 	"errors"
 	"iter"
 	"net/http"
-	"slices"
 	"sync"
 
 	"ledgersync/internal/query/horizon"
@@ -99,12 +98,16 @@ func (h *Handler) readHorizonLedger(ctx context.Context, selection *horizon.Sele
 	if err := reserveMemory(ctx, 0); err != nil {
 		return nil, err
 	}
-	excerpt, err := h.backend.ReadExcerpt(ctx, sequence, part)
-	lacksMeta := func(transaction reader.Transaction) bool { return horizon.LacksMeta(&transaction.Transaction) }
-	if err == nil && slices.ContainsFunc(excerpt.Transactions, lacksMeta) {
-		part.MetaScope = ledgerview.MetaOfAll
-		excerpt, err = h.backend.ReadExcerpt(ctx, sequence, part)
+	ledger, err := h.readLedgerPart(ctx, sequence, part)
+	if err != nil || !ledger.LacksMeta(selection) {
+		return ledger, err
 	}
+	part.MetaScope = ledgerview.MetaOfAll
+	return h.readLedgerPart(ctx, sequence, part)
+}
+
+func (h *Handler) readLedgerPart(ctx context.Context, sequence chain.Sequence, part ledgerview.Selection) (*horizon.Ledger, error) {
+	excerpt, err := h.backend.ReadExcerpt(ctx, sequence, part)
 	if err != nil {
 		return nil, err
 	}

@@ -30,13 +30,17 @@ func (s *FeeStats) AddLedger(ledger *Ledger) error {
 		if err != nil {
 			return err
 		}
-		chargedCount, maxFee := int64(len(parsed.bodies)), int64(parsed.Envelope.Fee())
-		s.operationCount += chargedCount
-		if parsed.Envelope.IsFeeBump() {
-			chargedCount++
-			maxFee = parsed.Envelope.FeeBumpFee()
+		part, err := parsed.decodeWith()
+		if err != nil {
+			return err
 		}
-		s.chargedFees = append(s.chargedFees, int64(parsed.Result.FeeCharged)/max(chargedCount, 1))
+		chargedCount, maxFee := int64(len(parsed.operations)), int64(part.Envelope.Fee())
+		s.operationCount += chargedCount
+		if part.Envelope.IsFeeBump() {
+			chargedCount++
+			maxFee = part.Envelope.FeeBumpFee()
+		}
+		s.chargedFees = append(s.chargedFees, int64(part.Result.FeeCharged)/max(chargedCount, 1))
 		s.maxFees = append(s.maxFees, maxFee/max(chargedCount, 1))
 	}
 	return nil

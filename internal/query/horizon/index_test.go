@@ -29,7 +29,7 @@ func listParticipantKeys(t *testing.T, ledger *chain.Ledger, networkID chain.Has
 			}
 		}
 		parsed.visitParticipants(newVisitor(index.RoleTransaction))
-		for operationIndex := range parsed.bodies {
+		for operationIndex := range parsed.operations {
 			visit := func(account [32]byte) {
 				if newVisitor(index.RoleOperation)(account); parsed.isPayment(operationIndex) {
 					newVisitor(index.RolePayment)(account)

@@ -56,7 +56,7 @@ func (s *Selection) GetLedgers(last chain.Sequence) chain.Range {
 }
 
 // SelectTransactions returns the transactions that s needs of a ledger, unless it may need all. Their meta is
-// omitted where most do not need it, so the caller reads it again with all meta if LacksMeta is true of one.
+// omitted where most do not need it, so the caller reads it again with all meta if Ledger.LacksMeta is true.
 func (s *Selection) SelectTransactions() (part ledgerview.Selection, isPartial bool) {
 	part = ledgerview.Selection{Account: s.Account, MetaScope: ledgerview.MetaOfAll}
 	if s.Collection == Payments && !s.JoinsTransactions {

@@ -2,11 +2,9 @@ package horizon
 
 import (
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 
 	sdk "github.com/stellar/go-stellar-sdk/protocols/horizon"
@@ -29,11 +27,20 @@ var operationTypes = sync.OnceValue(func() map[xdr.OperationType]reflect.Type {
 	return types
 })
 
+type operationKey struct {
+	index            int
+	joinsTransaction bool
+}
+
 func (t *parsedTransaction) getOperationRecord(index int, joinsTransaction bool) (*Record, error) {
-	slot := &t.operationRecords[index].plain
-	if joinsTransaction {
-		slot = &t.operationRecords[index].joined
+	key := operationKey{index, joinsTransaction}
+	t.mutex.Lock()
+	slot := t.operationRecords[key]
+	if slot == nil {
+		slot = new(lazy[*Record])
+		t.operationRecords[key] = slot
 	}
+	t.mutex.Unlock()
 	return slot.get(func() (*Record, error) {
 		record, err := t.encodeOperation(index, joinsTransaction)
 		if err != nil {
@@ -44,12 +51,16 @@ func (t *parsedTransaction) getOperationRecord(index int, joinsTransaction bool)
 }
 
 func (t *parsedTransaction) encodeOperation(index int, joinsTransaction bool) (*Record, error) {
-	body := &t.Envelope.Operations()[index].Body
+	part, partIndex, err := t.decodeOperation(index)
+	if err != nil {
+		return nil, err
+	}
+	body := &part.Envelope.Operations()[partIndex].Body
 	resourceType, isKnown := operationTypes()[body.Type]
 	if !isKnown {
 		return nil, fmt.Errorf("the SDK has no response type for operation type %d", body.Type)
 	}
-	fields, err := decoded.DescribeOperation(t.Transaction, index)
+	fields, err := decoded.DescribeOperation(part, partIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +73,7 @@ func (t *parsedTransaction) encodeOperation(index int, joinsTransaction bool) (*
 	common.ID = strconv.FormatInt(int64(id), 10)
 	common.PT = common.ID
 	common.Type = operations.TypeNames[body.Type]
-	common.TransactionSuccessful = t.Result.Successful()
+	common.TransactionSuccessful = t.isSuccessful
 	common.LedgerCloseTime = t.ledger.closeTime
 	common.TransactionHash = t.stored.Hash.String()
 	if sponsor, isPresent := t.sponsors[index]; isPresent {
@@ -97,14 +108,10 @@ func (t *parsedTransaction) adaptFields(fields decoded.Fields, body *xdr.Operati
 		adaptFlags(fields, "clear_flags")
 	case xdr.OperationTypeCreateClaimableBalance:
 		fields["claimants"] = describeClaimants(body.CreateClaimableBalanceOp.Claimants)
-	case xdr.OperationTypeEndSponsoringFutureReserves:
-		if !t.Result.Successful() {
-			maps.DeleteFunc(fields, func(name string, _ any) bool { return strings.HasPrefix(name, "begin_sponsor") })
-		}
 	case xdr.OperationTypeLiquidityPoolDeposit, xdr.OperationTypeLiquidityPoolWithdraw:
 		adaptPrice(fields, "min_price")
 		adaptPrice(fields, "max_price")
-		if !t.Result.Successful() {
+		if !t.isSuccessful {
 			fields["reserves_deposited"] = []decoded.Fields{{"amount": zero}, {"amount": zero}}
 			fields["reserves_received"] = fields["reserves_deposited"]
 			fields["shares_received"] = zero

@@ -41,27 +41,23 @@ func (t *parsedTransaction) isOperationSelected(index int, selection *Selection)
 }
 
 func (t *parsedTransaction) isPayment(index int) bool {
-	switch t.Envelope.Operations()[index].Body.Type {
+	switch t.operations[index].getType() {
 	case xdr.OperationTypeCreateAccount, xdr.OperationTypePayment, xdr.OperationTypeAccountMerge,
 		xdr.OperationTypePathPaymentStrictReceive, xdr.OperationTypePathPaymentStrictSend:
 		return true
 	case xdr.OperationTypeInvokeHostFunction:
-		return slices.ContainsFunc(t.Movements, func(current movement.Movement) bool { return current.OperationIndex == index })
+		isOfCall := func(current movement.Movement) bool { return current.OperationIndex == index }
+		return t.whole != nil && slices.ContainsFunc(t.whole.Movements, isOfCall)
 	default:
 		return false
 	}
 }
 
-func (t *parsedTransaction) isContractCall() bool {
-	operations := t.Envelope.Operations()
-	return len(operations) == 1 && operations[0].Body.Type == xdr.OperationTypeInvokeHostFunction
-}
-
 // visitParticipants visits the accounts that list the transaction.
 func (t *parsedTransaction) visitParticipants(visit accountVisitor) {
-	visit(movement.NewMuxedAddress(t.Envelope.SourceAccount()).Key)
-	visit(movement.NewMuxedAddress(t.Envelope.FeeAccount()).Key)
-	for index := range t.Envelope.Operations() {
+	visit(t.source)
+	visit(t.feeSource)
+	for index := range t.operations {
 		t.visitOperationParticipants(index, visit)
 	}
 }
@@ -69,11 +65,11 @@ func (t *parsedTransaction) visitParticipants(visit accountVisitor) {
 // visitEventParticipants visits the accounts that a contract call debits or credits by the events of asset contracts.
 // They list the operation. They list the transaction only if one of their entries changed, which an issuer's does not.
 func (t *parsedTransaction) visitEventParticipants(visit accountVisitor) {
-	if !t.isContractCall() {
+	if t.whole == nil || t.operations[0].getType() != xdr.OperationTypeInvokeHostFunction {
 		return
 	}
-	for index := range t.Movements {
-		current := &t.Movements[index]
+	for index := range t.whole.Movements {
+		current := &t.whole.Movements[index]
 		isDebit := current.Type != movement.TypeContractMint
 		isCredit := current.Type == movement.TypeContractMint || current.Type == movement.TypeContractTransfer
 		if current.OperationIndex == 0 && isDebit && current.From.Kind == strkey.VersionByteAccountID {
@@ -87,32 +83,35 @@ func (t *parsedTransaction) visitEventParticipants(visit accountVisitor) {
 
 // visitOperationParticipants visits the accounts that list both the operation with index and its transaction.
 func (t *parsedTransaction) visitOperationParticipants(index int, visit accountVisitor) {
-	visit(t.GetOperationSource(index).Key)
+	visit(t.getOperationSource(index))
 	if sponsor, isPresent := t.sponsors[index]; isPresent {
 		visit(sponsor)
 	}
-	switch t.Envelope.Operations()[index].Body.Type {
-	case xdr.OperationTypeEndSponsoringFutureReserves:
-		if sponsor, isFound := decoded.FindOpenSponsor(t.Transaction, index); isFound && t.Result.Successful() {
+	current := &t.operations[index]
+	if current.getType() != xdr.OperationTypeInvokeHostFunction {
+		ledgerview.VisitCounterparties(current.body, func(account ledgerview.Account) { visit(account.Key) })
+	}
+	switch {
+	case t.whole == nil:
+	case current.getType() == xdr.OperationTypeEndSponsoringFutureReserves:
+		if sponsor, isFound := decoded.FindOpenSponsor(t.whole, index); isFound {
 			visit(sponsor.Key)
 		}
-	case xdr.OperationTypeInvokeHostFunction:
-		for changeIndex := range t.Changes {
-			change := &t.Changes[changeIndex]
+	case current.getType() == xdr.OperationTypeInvokeHostFunction:
+		for changeIndex := range t.whole.Changes {
+			change := &t.whole.Changes[changeIndex]
 			if owner, hasOwner := ledgerview.GetOwner(change.Key); hasOwner && change.Stage == ledgerview.StageOperation {
 				visit(owner)
 			}
 		}
-	default:
-		ledgerview.VisitCounterparties(t.bodies[index], func(account ledgerview.Account) { visit(account.Key) })
 	}
 }
 
 // findSponsors sets t.sponsors. Of an operation's changes, the one with the lowest key decides.
 func (t *parsedTransaction) findSponsors() error {
 	var decidingKey []byte
-	for changeIndex := range t.Changes {
-		change := &t.Changes[changeIndex]
+	for changeIndex := range t.whole.Changes {
+		change := &t.whole.Changes[changeIndex]
 		if change.Stage != ledgerview.StageOperation {
 			continue
 		}
@@ -142,7 +141,7 @@ func (t *parsedTransaction) findNewSponsor(change *ledgerview.Change) (*xdr.Acco
 		err := after.UnmarshalBinary(change.After)
 		return after.SponsoringID(), err
 	}
-	options := t.Envelope.Operations()[change.OperationIndex].Body.SetOptionsOp
+	options := t.whole.Envelope.Operations()[change.OperationIndex].Body.SetOptionsOp
 	isAccountUpdate := change.GetEntryType() == xdr.LedgerEntryTypeAccount && change.Before != nil && change.After != nil
 	if options == nil || options.Signer == nil || !isAccountUpdate {
 		return nil, nil

@@ -2,12 +2,10 @@ package horizon
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/base64"
-	"fmt"
+	"errors"
 	"math"
 	"reflect"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -16,6 +14,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/query/decoded"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
@@ -28,76 +27,32 @@ type transaction struct {
 	parsed lazy[*parsedTransaction]
 }
 
-// parsedTransaction is a decoded transaction with its encoded records.
-type parsedTransaction struct {
-	// Transaction has changes and movements only if the records depend on them.
-	*movement.Transaction
-	ledger *Ledger
-	stored *ledgerview.Transaction
-	id     ID
-	bodies []xdr.OperationBodyView
-	// sponsors maps an operation's index to the account that it made the sponsor of an entry or a signer.
-	sponsors map[int][32]byte
-
-	xdr              lazy[*transactionXDR]
-	record           lazy[*Record]
-	operationRecords []operationRecords
-}
-
-type operationRecords struct{ plain, joined lazy[*Record] }
-
 func (t *transaction) parse() (*parsedTransaction, error) {
-	return t.parsed.get(func() (_ *parsedTransaction, err error) {
-		parsed := &parsedTransaction{ledger: t.ledger, stored: t.stored, id: NewTransactionID(t.ledger.Sequence, t.stored.Index)}
-		if parsed.bodies, err = listOperationBodies(t.stored.Envelope); err != nil {
-			return nil, fmt.Errorf("read operations of transaction %s: %w", t.stored.Hash, err)
-		}
-		input := *t.stored
-		if !t.stored.IsSuccessful() || !slices.ContainsFunc(parsed.bodies, dependsOnMeta) {
-			input.Meta = nil
-		}
-		if parsed.Transaction, err = movement.Parse(&input, t.ledger.networkID); err != nil {
-			return nil, err
-		}
-		parsed.operationRecords = make([]operationRecords, len(parsed.bodies))
-		return parsed, parsed.findSponsors()
-	})
+	return t.parsed.get(func() (*parsedTransaction, error) { return newParsedTransaction(t.ledger, t.stored) })
 }
 
-// LacksMeta reports whether stored has no meta, although its operations or their participants may depend on it.
-func LacksMeta(stored *ledgerview.Transaction) bool {
-	if stored.Meta != nil || !stored.IsSuccessful() {
-		return false
+var errLacksMeta = errors.New("its records depend on its meta, which was not read")
+
+// LacksMeta reports whether the records of selection may depend on meta that l does not have.
+func (l *Ledger) LacksMeta(selection *Selection) bool {
+	for index := range l.transactions {
+		if current := &l.transactions[index]; current.stored.Meta == nil && current.mayBeSelected(selection) {
+			if _, err := current.parse(); errors.Is(err, errLacksMeta) {
+				return true
+			}
+		}
 	}
-	bodies, _ := listOperationBodies(stored.Envelope) // parse reports the error
-	return slices.ContainsFunc(bodies, dependsOnMeta)
+	return false
 }
 
-func listOperationBodies(envelope []byte) ([]xdr.OperationBodyView, error) {
-	return xdr.Try(func() (bodies []xdr.OperationBodyView) {
-		for operation := range xdr.TransactionEnvelopeView(envelope).MustTransaction().MustOperations().MustIter() {
-			bodies = append(bodies, operation.MustBody())
-		}
-		return bodies
-	})
-}
-
-// dependsOnMeta reports whether the operations of a successful transaction with body, or their participants, may depend on its meta.
-func dependsOnMeta(body xdr.OperationBodyView) bool {
-	switch body.MustType() {
-	case xdr.OperationTypeBeginSponsoringFutureReserves, xdr.OperationTypeCreateClaimableBalance,
-		xdr.OperationTypeAllowTrust, xdr.OperationTypeSetTrustLineFlags, // A revocation of pool shares creates claimable balances.
-		xdr.OperationTypeLiquidityPoolDeposit, xdr.OperationTypeLiquidityPoolWithdraw, xdr.OperationTypeInvokeHostFunction:
-		return true
-	default:
-		return false
-	}
+func (t *transaction) mayBeSelected(selection *Selection) bool {
+	isInRange := !selection.IDs.Intersect(NewTransactionRange(t.ledger.Sequence, t.stored.Index)).IsEmpty()
+	return isInRange && (selection.IncludesFailed || t.stored.IsSuccessful())
 }
 
 // yieldRecords yields the transaction's part of selection, and reports whether the iteration continues.
 func (t *transaction) yieldRecords(selection *Selection, yield func(*Record, error) bool) bool {
-	isInRange := !selection.IDs.Intersect(NewTransactionRange(t.ledger.Sequence, t.stored.Index)).IsEmpty()
-	if !isInRange || (!selection.IncludesFailed && !t.stored.IsSuccessful()) {
+	if !t.mayBeSelected(selection) {
 		return true
 	}
 	emit := func(record *Record, err error) bool { return yield(record, err) && err == nil }
@@ -111,7 +66,7 @@ func (t *transaction) yieldRecords(selection *Selection, yield func(*Record, err
 		}
 		return emit(parsed.record.get(func() (*Record, error) { return parsed.encode(t.stored.Hash) }))
 	}
-	for index := range iterate(parsed.Envelope.Operations(), selection.IsDescending) {
+	for index := range iterate(parsed.operations, selection.IsDescending) {
 		if parsed.isOperationSelected(index, selection) && !emit(parsed.getOperationRecord(index, selection.JoinsTransactions)) {
 			return false
 		}
@@ -148,20 +103,24 @@ func (t *parsedTransaction) encode(hash chain.Hash) (*Record, error) {
 
 // describe returns the resource without its XDR fields, and their content.
 func (t *parsedTransaction) describe(hash chain.Hash) (*sdk.Transaction, *transactionXDR, error) {
-	described, err := decoded.DescribeTransaction(t.Transaction)
+	part, err := t.decodeWith()
+	if err != nil {
+		return nil, nil, err
+	}
+	described, err := decoded.DescribeTransaction(part)
 	if err != nil {
 		return nil, nil, err
 	}
 	resource := &sdk.Transaction{
-		ID: hash.String(), PT: strconv.FormatInt(int64(t.id), 10), Successful: t.Result.Successful(), Hash: hash.String(),
+		ID: hash.String(), PT: strconv.FormatInt(int64(t.id), 10), Successful: t.isSuccessful, Hash: hash.String(),
 		Ledger: int32(t.ledger.Sequence), LedgerCloseTime: t.ledger.closeTime, AccountSequence: described.SequenceNumber,
 		Account: described.SourceAccount, AccountMuxed: described.AccountMuxed,
-		AccountMuxedID: movement.NewMuxedAddress(t.Envelope.SourceAccount()).MuxedID,
+		AccountMuxedID: movement.NewMuxedAddress(part.Envelope.SourceAccount()).MuxedID,
 		FeeAccount:     described.FeeAccount, FeeAccountMuxed: described.FeeAccountMuxed,
-		FeeAccountMuxedID: movement.NewMuxedAddress(t.Envelope.FeeAccount()).MuxedID,
-		FeeCharged:        int64(t.Result.FeeCharged), MaxFee: described.MaxFee, OperationCount: int32(described.OperationCount),
+		FeeAccountMuxedID: movement.NewMuxedAddress(part.Envelope.FeeAccount()).MuxedID,
+		FeeCharged:        int64(part.Result.FeeCharged), MaxFee: described.MaxFee, OperationCount: int32(len(t.operations)),
 		MemoType: described.MemoType, MemoBytes: base64.StdEncoding.EncodeToString(described.MemoBytes),
-		Signatures: encodeSignatures(t.Envelope.Signatures()),
+		Signatures: encodeSignatures(part.Envelope.Signatures()),
 	}
 	if described.Memo != nil {
 		// The conversion to runes replaces each byte that is not UTF-8.
@@ -170,8 +129,8 @@ func (t *parsedTransaction) describe(hash chain.Hash) (*sdk.Transaction, *transa
 	if resource.Preconditions, err = convertPreconditions(described.Preconditions); err != nil {
 		return nil, nil, err
 	}
-	if t.Envelope.IsFeeBump() {
-		if err := t.describeFeeBump(resource, hash); err != nil {
+	if part.Envelope.IsFeeBump() {
+		if err := t.describeFeeBump(resource, &part.Envelope, hash); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -189,23 +148,19 @@ func (t *parsedTransaction) describe(hash chain.Hash) (*sdk.Transaction, *transa
 }
 
 // describeFeeBump takes a resource with the inner signatures, which stay its own if hash is the inner one.
-func (t *parsedTransaction) describeFeeBump(resource *sdk.Transaction, hash chain.Hash) error {
+func (t *parsedTransaction) describeFeeBump(resource *sdk.Transaction, envelope *xdr.TransactionEnvelope, hash chain.Hash) (err error) {
 	innerHash := t.stored.InnerHash
 	if innerHash.IsZero() { // The outer transaction failed, so its result does not name the inner one.
-		payload := xdr.TransactionSignaturePayload{NetworkId: xdr.Hash(t.ledger.networkID)}
-		payload.TaggedTransaction.Type = xdr.EnvelopeTypeEnvelopeTypeTx
-		payload.TaggedTransaction.Tx = &t.Envelope.FeeBump.Tx.InnerTx.V1.Tx
-		encoded, err := payload.MarshalBinary()
-		if err != nil {
-			return fmt.Errorf("encode inner transaction of %s: %w", t.stored.Hash, err)
+		inner := xdr.TransactionEnvelopeView(t.stored.Envelope).MustFeeBump().MustTx().MustInnerTx() // It was decoded before.
+		if innerHash, err = archive.ComputeTransactionHash(t.ledger.networkID, inner); err != nil {
+			return err
 		}
-		innerHash = sha256.Sum256(encoded)
 	}
 	resource.InnerTransaction = &sdk.InnerTransaction{
-		Hash: innerHash.String(), Signatures: resource.Signatures, MaxFee: int64(t.Envelope.Fee()),
+		Hash: innerHash.String(), Signatures: resource.Signatures, MaxFee: int64(envelope.Fee()),
 	}
 	resource.FeeBumpTransaction = &sdk.FeeBumpTransaction{
-		Hash: t.stored.Hash.String(), Signatures: encodeSignatures(t.Envelope.FeeBumpSignatures()),
+		Hash: t.stored.Hash.String(), Signatures: encodeSignatures(envelope.FeeBumpSignatures()),
 	}
 	if hash == t.stored.Hash {
 		resource.Signatures = resource.FeeBumpTransaction.Signatures
