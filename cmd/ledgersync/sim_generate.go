@@ -46,7 +46,7 @@ A shard without --listen signs and closes the whole chain. See sim mirror --peer
 	flags.StringVar(&options.scenarioPath, "scenario", "", "scenario `file`")
 	flags.StringVar(&options.outputDirectory, "output", "", "output `directory`")
 	flags.Var(&options.shard, "shard", "keep only this share of the archive and the lake; INDEX starts at 0")
-	flags.StringVar(&options.listenAddress, "listen", "", "`HOST:PORT` on which a shard serves the process with --peer, without authentication")
+	flags.StringVar(&options.listenAddress, "listen", "", "`HOST:PORT` on which a shard serves --peer, without authentication")
 	flags.StringSliceVar(&options.peerURLs, "peer", nil, "`URL` of each shard with --listen, in order, for which to close the ledgers")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("scenario"), command.MarkFlagRequired("output")))
 	return command
@@ -101,7 +101,8 @@ func runSimGenerate(command *cobra.Command, options simGenerateOptions) error {
 		return err
 	}
 	if len(options.peerURLs) > 0 {
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Closed %s ledgers with %s transactions in %s. The shards hold %s of archive and %s of lake.\n",
+		_, err = fmt.Fprintf(command.OutOrStdout(),
+			"Closed %s ledgers with %s transactions in %s. The shards hold %s of archive and %s of lake.\n",
 			humanize.Comma(int64(manifest.Tip)), humanize.Comma(manifest.TransactionCount), time.Since(start).Round(10*time.Millisecond),
 			humanize.Bytes(uint64(manifest.ArchiveBytes)), humanize.Bytes(uint64(manifest.LakeBytes)))
 		return err

@@ -57,7 +57,8 @@ func TestNodeSyncsAContractChainThatOneProcessClosedForItsShards(t *testing.T) {
 	first.requireExit(t, 0)
 	closer.requireExit(t, 0)
 	for index, directory := range directories {
-		startSimServer(t, "sim", "mirror", "--data", directory, "--listen", addresses[shardCount+index], "--peer", formatURLs(addresses[shardCount:]))
+		mirrorAddresses := addresses[shardCount:]
+		startSimServer(t, "sim", "mirror", "--data", directory, "--listen", mirrorAddresses[index], "--peer", formatURLs(mirrorAddresses))
 	}
 	mirrorURL := "http://" + addresses[shardCount]
 	startCommand(t, "sync", "--data", t.TempDir(), "--mirror", mirrorURL, "--meta-source", mirrorURL+"/lake", "--workers", "2",

@@ -1,7 +1,6 @@
 package contractsim
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -72,7 +71,8 @@ func getKeyType(key []byte) xdr.LedgerEntryType {
 
 // isTemporary reports whether key names temporary contract data. The durability is the last field of such a key.
 func isTemporary(key []byte) bool {
-	return getKeyType(key) == xdr.LedgerEntryTypeContractData && bytes.HasSuffix(key, []byte{0, 0, 0, byte(xdr.ContractDataDurabilityTemporary)})
+	durability := xdr.ContractDataDurability(binary.BigEndian.Uint32(key[len(key)-4:]))
+	return getKeyType(key) == xdr.LedgerEntryTypeContractData && durability == xdr.ContractDataDurabilityTemporary
 }
 
 // appendWords appends XDR lengths, discriminants and uint32 values.

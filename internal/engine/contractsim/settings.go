@@ -35,7 +35,8 @@ type settingValue struct {
 func (c *Closer) listSettings() []settingValue {
 	const costTypeCount = 23
 	costs := make(xdr.ContractCostParams, costTypeCount)
-	window := slices.Repeat([]xdr.Uint64{xdr.Uint64(c.live.SumLocalBucketSizes())}, int(c.options.Archival.LiveSorobanStateSizeWindowSampleSize))
+	sample := xdr.Uint64(c.live.SumLocalBucketSizes())
+	window := slices.Repeat([]xdr.Uint64{sample}, int(c.options.Archival.LiveSorobanStateSizeWindowSampleSize))
 	iterator := xdr.EvictionIterator{BucketListLevel: c.options.Archival.StartingEvictionScanLevel, IsCurrBucket: true}
 	return []settingValue{
 		{ProtocolContracts, xdr.ConfigSettingIdConfigSettingContractMaxSizeBytes, xdr.Uint32(128 << 10)},

@@ -53,8 +53,9 @@ func (b *callBuilder) signEnvelope() (signatureCount int) {
 		b.body = append(b.body, encodeArray(b.authorizations...)...)
 	}
 	timeBounds := encodeUnion(xdr.PreconditionTypePrecondTime, encodeInt64(0), encodeInt64(int64(b.ledger.closeTime)+5+b.random.Int64N(30)))
-	transaction := slices.Concat(b.keys.encodeAccountID(b.plan.source.account), encodeWords(int(bid)), encodeInt64(call.Sequence), timeBounds,
-		encodeUnion(xdr.MemoTypeMemoNone), encodeArray(slices.Concat(operationSource, encodeUnion(call.Operation, b.body))), b.encodeSorobanData())
+	operation := slices.Concat(operationSource, encodeUnion(call.Operation, b.body))
+	transaction := slices.Concat(b.keys.encodeAccountID(b.plan.source.account), encodeWords(int(bid)), encodeInt64(call.Sequence),
+		timeBounds, encodeUnion(xdr.MemoTypeMemoNone), encodeArray(operation), b.encodeSorobanData())
 	call.Envelope, call.InnerHash = b.signBody(xdr.EnvelopeTypeEnvelopeTypeTx, transaction, signers...)
 	call.Hash = call.InnerHash
 	if b.plan.isFeeBump {

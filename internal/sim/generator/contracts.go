@@ -51,7 +51,9 @@ func getArchivalSettings(parameters *scenario.Chain) xdr.StateArchivalSettings {
 		level++
 	}
 	return xdr.StateArchivalSettings{
-		MaxEntryTtl: maxEntryTTL, MinTemporaryTtl: min(max(ledgerCount/128, 16), 17_280), MinPersistentTtl: min(max(ledgerCount/8, 24), 2_073_600),
+		MaxEntryTtl:                   maxEntryTTL,
+		MinTemporaryTtl:               min(max(ledgerCount/128, 16), 17_280),
+		MinPersistentTtl:              min(max(ledgerCount/8, 24), 2_073_600),
 		PersistentRentRateDenominator: 1215, TempRentRateDenominator: 2430, MaxEntriesToArchive: 1000,
 		LiveSorobanStateSizeWindowSampleSize: 30, LiveSorobanStateSizeWindowSamplePeriod: 64,
 		EvictionScanSize:          xdr.Uint32(min(max(scanBytesPerTransaction*parameters.GetMeanLoad(parameters.Ledgers), 4096), 100_000)),
@@ -157,7 +159,8 @@ func (c *contractCatalog) newContract(preimage []byte) *contract {
 }
 
 func newTokenMetadata(name, symbol string) []byte {
-	return newField("METADATA", newMap(newField("decimal", newUint32(7)), newField("name", newString(name)), newField("symbol", newString(symbol))))
+	metadata := newMap(newField("decimal", newUint32(7)), newField("name", newString(name)), newField("symbol", newString(symbol)))
+	return newField("METADATA", metadata)
 }
 
 // newAssetToken returns the contract of the asset with a code of four characters, or of the lumen if code is empty.

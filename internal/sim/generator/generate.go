@@ -62,7 +62,8 @@ func GenerateShard(ctx context.Context, parameters scenario.Chain, shard Shard, 
 		return nil, err
 	}
 	defer lock.Close()
-	summary, err := closeChain(ctx, StreamOptions{Chain: parameters}, filepath.Join(directory, "state"), newChainSink(directory, shard), progress)
+	stateDirectory := filepath.Join(directory, "state")
+	summary, err := closeChain(ctx, StreamOptions{Chain: parameters}, stateDirectory, newChainSink(directory, shard), progress)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +87,8 @@ func (s *chainSummary) write(directory string) error {
 }
 
 // closeChain closes every ledger of a chain and writes its files. It keeps the large buckets in stateDirectory, which it removes.
-func closeChain(ctx context.Context, options StreamOptions, stateDirectory string, sink fileSink, progress func(Progress)) (*chainSummary, error) {
+func closeChain(ctx context.Context, options StreamOptions, stateDirectory string, sink fileSink,
+	progress func(Progress)) (*chainSummary, error) {
 	defer os.RemoveAll(stateDirectory)
 	var err error
 	options.Buckets, err = bucketlist.OpenDirectory(stateDirectory, bucketlist.DirectoryOptions{
@@ -204,7 +206,8 @@ func (c *closedCheckpoint) write(sink fileSink, parameters *scenario.Chain) (fai
 
 // writeChain closes the ledgers after options.Start up to the end of the chain, and passes each to observe.
 // It writes the complete checkpoints and the lake, and returns the number of failed transactions.
-func writeChain(ctx context.Context, options StreamOptions, sink fileSink, progress func(Progress), observe func(*ClosedLedger)) (int64, error) {
+func writeChain(ctx context.Context, options StreamOptions, sink fileSink, progress func(Progress),
+	observe func(*ClosedLedger)) (int64, error) {
 	stream, err := OpenStream(ctx, options)
 	if err != nil {
 		return 0, err

@@ -37,7 +37,9 @@ func newPlanner(parameters scenario.Chain, forkLedger chain.Sequence) *planner {
 	source := rand.NewPCG(uint64(parameters.Seed), 0)
 	archival := getArchivalSettings(&parameters)
 	return &planner{
-		contracts: contractModel{temporaryTTL: chain.Sequence(archival.MinTemporaryTtl), persistentTTL: chain.Sequence(archival.MinPersistentTtl)},
+		contracts: contractModel{
+			temporaryTTL: chain.Sequence(archival.MinTemporaryTtl), persistentTTL: chain.Sequence(archival.MinPersistentTtl),
+		},
 		population: population{
 			random:   rand.New(source),
 			zipf:     newZipfTable(parameters.Zipf),

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 
 	"ledgersync/internal/storage/vfs"
@@ -62,11 +63,12 @@ func parseTemporaryName(name string) string {
 
 // removeTemporaryFiles removes the temporary files of writeFile from a chain's directory, its archive and its contract lake.
 func removeTemporaryFiles(directory string) error {
+	generated := []string{GetArchiveDirectory(directory), GetContractLakeDirectory(directory)}
 	return fs.WalkDir(os.DirFS(directory), ".", func(relativePath string, entry fs.DirEntry, err error) error {
 		switch path := filepath.Join(directory, relativePath); {
 		case err != nil || relativePath == ".":
 			return err
-		case entry.IsDir() && relativePath == entry.Name() && path != GetArchiveDirectory(directory) && path != GetContractLakeDirectory(directory):
+		case entry.IsDir() && relativePath == entry.Name() && !slices.Contains(generated, path):
 			return fs.SkipDir
 		case !entry.IsDir() && parseTemporaryName(entry.Name()) != "":
 			return os.Remove(path)

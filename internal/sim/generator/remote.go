@@ -148,7 +148,8 @@ func (r *remoteShards) send(index int, method, path string, body io.Reader) (io.
 	}
 	defer response.Body.Close()
 	message, _ := io.ReadAll(io.LimitReader(response.Body, 1000)) // The status suffices without it.
-	return nil, fmt.Errorf("shard %d at %s %w %s with %s: %q", index, r.urls[index], errShardRefusal, path, response.Status, bytes.TrimSpace(message))
+	return nil, fmt.Errorf("shard %d at %s %w %s with %s: %q",
+		index, r.urls[index], errShardRefusal, path, response.Status, bytes.TrimSpace(message))
 }
 
 func (r *remoteShards) put(index int, path string, body io.Reader) error {

@@ -31,7 +31,7 @@ func startShards(t *testing.T, parameters scenario.Chain, count int) (shards []r
 			_, err := generator.ServeShard(ctx, parameters, generator.Shard{Index: index, Count: count}, shard.directory, listener)
 			shard.result <- err
 		}()
-		t.Cleanup(func() { <-shard.result })
+		t.Cleanup(func() { t.Logf("unread result of shard %d: %v", index, <-shard.result) })
 		shards, urls = append(shards, shard), append(urls, "http://"+listener.Addr().String())
 	}
 	return shards, urls

@@ -66,7 +66,7 @@ func (s *shardServer) newHandler(handle func(http.ResponseWriter, *http.Request)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		query := request.URL.Query()
 		if query.Get("passphrase") != s.passphrase || query.Get("shard") != s.shard.String() {
-			message := fmt.Sprintf("it is shard %s of the chain with the passphrase '%s'; check --scenario and the order of --peer", &s.shard, s.passphrase)
+			message := fmt.Sprintf("it is shard %s of the network '%s'; check --scenario and the order of --peer", &s.shard, s.passphrase)
 			http.Error(writer, message, http.StatusConflict)
 		} else if err := handle(writer, request); err != nil {
 			http.Error(writer, err.Error(), http.StatusInternalServerError)

@@ -27,7 +27,11 @@ func listExtremeChains(mix string, upgrades []scenario.Upgrade) []scenario.Chain
 }
 
 func TestEveryMixIsGeneratedAtEveryProtocol(t *testing.T) {
-	for version := 1.0; version <= scenario.MaxProtocol; version++ {
+	versions := []float64{20, 23, scenario.MaxProtocol} // The others from 20 on generate the same kinds as one of these.
+	for version := range scenario.MaxClassicProtocol {
+		versions = append(versions, float64(version+1))
+	}
+	for _, version := range versions {
 		for _, mix := range []string{scenario.MixPayments, scenario.MixPublic} {
 			t.Run(fmt.Sprint(mix, " at ", version), func(t *testing.T) {
 				t.Parallel()
