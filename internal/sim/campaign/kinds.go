@@ -22,6 +22,7 @@ var faultDrawers = map[string]func(*drawer){
 	"one-way":      (*drawer).drawLastingPartition,
 	"zone":         (*drawer).drawZoneFaults,
 	"source":       (*drawer).drawDegradedMirror,
+	"contracts":    (*drawer).drawContracts,
 	"restore": func(d *drawer) {
 		d.drawClone(choose(d, scenario.CloneFromS3, scenario.CloneFromS3, scenario.CloneFromS3, scenario.CloneFromBackup))
 	},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -29,7 +30,7 @@ type scannedBucket struct {
 	lastCheckpoint chain.Sequence
 
 	// mutex is held during requests, so that a forecast and the scan share them.
-	mutex   sync.Mutex
+	mutex   wait.Mutex
 	layout  *bucketLayout
 	records map[string]locatedRecord
 }
