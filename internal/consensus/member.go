@@ -207,6 +207,13 @@ func (m *Member) GetStatus() (Status, <-chan struct{}) {
 	return current.status, current.changed
 }
 
+// GetLinkDelay returns by how much the measured round trips have extended FailureTimeout.
+func (m *Member) GetLinkDelay() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.machine.timeout - FailureTimeout
+}
+
 // Read returns the committed record, linearizably. Concurrent calls share one round to the voters.
 // If ctx ends first, it returns an *UnavailableError.
 func (m *Member) Read(ctx context.Context) (*protocol.Record, error) {

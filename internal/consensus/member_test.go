@@ -402,16 +402,25 @@ func TestUpdateRefusesInvalidRecords(t *testing.T) {
 
 func TestLeaderThatIsElectedOverARoundTripOfFourSecondsCommits(t *testing.T) {
 	runCluster(t, 5, 1, func(c *testCluster) {
-		leader := c.getRaftLeader("c0")
 		c.network.SetLatency(2*time.Second, 0, 1)
 		time.Sleep(15 * time.Second)
+		c.waitForQuorum(time.Hour, "c0")
+		leader, previous := c.getRaftLeader("c0"), c.getStatus("c0").RaftTerm
 		c.kill(leader)
-		// Elections are random, so the bound is several times what one election and the commits take.
-		deadline := time.Now().Add(15 * time.Minute)
-		for ledger := range chain.Sequence(20) {
-			if err := c.update("c0", time.Until(deadline), func(record *protocol.Record) { record.Watermark.Ledger = 1000 + ledger }); err != nil {
-				c.t.Fatalf("commit %d: %v", ledger+1, err)
+		var elected uint64
+		c.waitUntil(time.Hour, "another leader", func() bool {
+			for _, name := range c.listOthers(leader) {
+				if status := c.getStatus(name); status.HasQuorum && status.RaftTerm > previous {
+					elected = status.RaftTerm
+				}
 			}
+			return elected > 0
+		})
+		if err := c.update("c0", time.Hour, func(record *protocol.Record) { record.Watermark.Ledger = 1000 }); err != nil {
+			c.t.Fatal(err)
+		}
+		if actual := c.getStatus("c0").RaftTerm; actual != elected {
+			c.t.Fatalf("expected a commit in term %d, actual %d", elected, actual)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/store/reader"
@@ -30,6 +31,8 @@ func (m *stubMember) GetStatus() (consensus.Status, <-chan struct{}) {
 }
 
 // Read also supplies the condition, which a real leader sends in its session, so that a test need not wait for it.
+func (m *stubMember) GetLinkDelay() time.Duration { return 0 }
+
 func (m *stubMember) Read(context.Context) (*protocol.Record, error) {
 	reply := m.node.leaderReply.Load()
 	if reply == nil {

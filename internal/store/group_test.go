@@ -113,3 +113,5 @@ func (s *testStore) waitForRecord() {
 		return s.hasSavedRecord() && s.reader.GetReportedLedger() >= s.cluster.record.Load().Watermark.Ledger
 	})
 }
+
+func (m *testMember) GetLinkDelay() time.Duration { return 0 }

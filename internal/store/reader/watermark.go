@@ -13,6 +13,8 @@ import (
 type Group interface {
 	// Read returns the committed record, linearizably.
 	Read(ctx context.Context) (*protocol.Record, error)
+	// GetLinkDelay returns how much longer a Read may take because of slow links between the members.
+	GetLinkDelay() time.Duration
 }
 
 // leaderCondition is what the leading coordinator has last said about the node.
@@ -91,7 +93,7 @@ func (r *Reader) updatePeers() {
 // GetWatermark returns the watermark. It is linearizable, and needs no coordinator.
 // The other fields of the reply are the latest that a leader has sent to this store.
 func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout+r.options.Group.GetLinkDelay())
 	defer cancel()
 	resume := admission.Suspend(ctx)
 	record, err := r.options.Group.Read(ctx)
