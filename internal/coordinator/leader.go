@@ -61,6 +61,8 @@ type leader struct {
 	working   chan struct{}
 	// shortageTime is when the present shortage of stores or workers began, or zero.
 	shortageTime time.Time
+	// shareTime is when the sources' caps were last divided.
+	shareTime time.Time
 
 	clone     cloneState
 	condition condition
@@ -202,7 +204,7 @@ func (l *leader) step(now time.Time) error {
 	l.stores.updateMembers(now, l.nodeSettings.StoreTimeout)
 	l.updateWorking(now)
 	l.updateReported()
-	l.updateSettings()
+	l.updateSettings(now)
 	if l.isWorking && l.hasIdentity() {
 		l.prefix.table.KeepSurplus(!l.areSettingsCommitted())
 		l.stores.executeRepairs(now, l.listUploads(now), l.workers.isScheduling && !l.condition.hasWork)
@@ -328,7 +330,7 @@ func (l *leader) scheduleWorkers(now time.Time) error {
 }
 
 // updateSettings replaces what the sessions distribute if it is out of date, and then wakes them.
-func (l *leader) updateSettings() {
+func (l *leader) updateSettings(now time.Time) {
 	if !l.hasIdentity() {
 		return
 	}
@@ -338,20 +340,11 @@ func (l *leader) updateSettings() {
 		Mirrors: l.selectMirrors(slices.Clone(node.Mirrors)), MetaSources: slices.Clone(node.MetaSources),
 		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough, RemoteLevel: l.options.getRemoteLevel(),
 	}
-	fetcherCount := max(1, len(l.workers.sessions))
-	if l.options.ReadThrough {
-		fetcherCount += len(l.stores.members)
-	}
-	for i := range settings.Mirrors {
-		settings.Mirrors[i].MaxMbitPerSecond /= float64(fetcherCount)
-	}
-	for i := range settings.MetaSources {
-		settings.MetaSources[i].MaxMbitPerSecond /= float64(max(1, len(l.workers.sessions)))
-	}
 	if l.distribute(settings, l.prefix.table.ListStores()) {
 		l.stores.wakeSessions()
 		l.workers.wakeSessions()
 	}
+	l.shareBandwidth(now)
 }
 
 // getTarget returns the ledger that the node is syncing to.

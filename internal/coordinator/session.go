@@ -70,6 +70,11 @@ type session struct {
 	build string
 	zone  string
 
+	// shares holds, by URL, the process's part of each cap of sharedSettings.
+	shares         map[string]float64
+	sharedSettings *protocol.Settings
+	hasNewShares   bool
+
 	sentSettings  *protocol.Settings
 	sentStoreList []protocol.StoreInfo
 	problems      []protocol.Problem
@@ -83,8 +88,9 @@ func newSession(ctx context.Context, hello *protocol.Hello) session {
 
 // takeUpdates returns the settings and the store list if the session has not sent them yet.
 func (s *session) takeUpdates(h *hub) (settings *protocol.Settings, storeList []protocol.StoreInfo) {
-	if s.sentSettings != h.settings {
-		settings, s.sentSettings = h.settings, h.settings
+	if s.sentSettings != h.settings || s.hasNewShares {
+		settings, s.sentSettings = s.applyShares(*h.settings), h.settings
+		s.hasNewShares = false
 	}
 	if len(h.storeList) > 0 && (len(s.sentStoreList) == 0 || &s.sentStoreList[0] != &h.storeList[0]) {
 		storeList, s.sentStoreList = h.storeList, h.storeList

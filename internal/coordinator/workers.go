@@ -238,7 +238,7 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 	}
 }
 
-// haveSameSources ignores the caps, which change with the number of workers.
+// haveSameSources ignores the caps.
 func haveSameSources(a, b *protocol.Settings) bool {
 	isSame := func(a, b protocol.MirrorConfig) bool { return a.URL == b.URL && a.IsTrusted == b.IsTrusted }
 	return slices.EqualFunc(a.Mirrors, b.Mirrors, isSame) && slices.EqualFunc(a.MetaSources, b.MetaSources, isSame) && slices.Equal(a.NetworkURLs, b.NetworkURLs)

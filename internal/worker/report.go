@@ -87,7 +87,10 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 	if w.retained != nil {
 		report.RetainedLedger = w.retained.ledger
 	}
-	isDue := report.Leaving || hasNewRejection || time.Since(r.mirrorStatsTime) >= mirrorStatsInterval
+	hasDemand := slices.ContainsFunc(slices.Concat(stats, r.mirrorStats), func(current protocol.MirrorStats) bool {
+		return current.DemandMbitPerSecond > 0
+	})
+	isDue := report.Leaving || hasDemand || hasNewRejection || time.Since(r.mirrorStatsTime) >= mirrorStatsInterval
 	if len(report.Results) > 0 || isDue && !reflect.DeepEqual(stats, r.mirrorStats) {
 		report.Mirrors, r.mirrorStats, r.mirrorStatsTime = stats, stats, time.Now()
 	}

@@ -55,6 +55,8 @@ type Options struct {
 	RepairAfterHalt bool
 	// SkipDataCheck leaves out the reading of the final data, for benchmarks that compare digests instead.
 	SkipDataCheck bool
+	// MirrorOptions follows each mirror's URL, as in "#max_mbit_s=8".
+	MirrorOptions string
 	// Inspect, if set, is called with a query URL after the checks, while the node still runs.
 	Inspect func(ctx context.Context, nodeURL string) error
 	// Environment holds additional NAME=value pairs for the children.
@@ -159,7 +161,10 @@ func (r *run) newSpec() (ClusterSpec, error) {
 	spec.Node.StoreTimeout = cmp.Or(r.Node.StoreTimeout, time.Duration(counts.StoreTimeoutMilliseconds)*time.Millisecond)
 	spec.Node.RemoteLevel = cmp.Or(r.Node.RemoteLevel, counts.RemoteLevel)
 	if r.Scenario.UsesMirrors() {
-		spec.Node.Mirrors = r.environment.mirrors.urls
+		spec.Node.Mirrors = nil
+		for _, url := range r.environment.mirrors.urls {
+			spec.Node.Mirrors = append(spec.Node.Mirrors, url+r.MirrorOptions)
+		}
 	} else if r.source != nil { // The source itself needs the segment size.
 		spec.Node.SegmentLedgers = 0
 	}

@@ -26,6 +26,9 @@ import (
 // maxHaltSeconds is the guaranteed time from the last mirror's answer to the state halted.
 const maxHaltSeconds = 30
 
+// cappedWorkerCount is far more than mirrorChain can keep busy.
+const cappedWorkerCount = 24
+
 var (
 	trustModes = []string{scenario.TrustCheckpoints, scenario.TrustOneHash, scenario.TrustNetwork}
 	// mirrorChain has enough work for three chunks, and each snapshot of its second half has a bucket that reset_large_bucket affects.
@@ -41,6 +44,8 @@ type mirrorCase struct {
 	mirrors          []scenario.Mirror
 	noGoodCopy       string // the category of the file at the middle of the chain
 	transientTimeout time.Duration
+	// maxMbitPerSecond, unless it is 0, caps the mirror for cappedWorkerCount workers. They must use most of it, and no more.
+	maxMbitPerSecond float64
 
 	expectedFaults []scenario.FaultKind // each must fire
 	// rejecting and failing are the indexes of the mirrors for which status must name a
@@ -83,6 +88,7 @@ func listMirrorCases() map[string]mirrorCase {
 			expectedFaults: []scenario.FaultKind{mirrorserver.CounterConcurrencyLimit},
 			failing:        []int{0},
 		},
+		"bandwidth_cap":    {mirrors: []scenario.Mirror{{}}, maxMbitPerSecond: 2},
 		"all_down_for_60s": {mirrors: []scenario.Mirror{down, down}, failing: []int{0, 1}},
 		"cached_404_of_the_newest_checkpoint": {
 			mirrors: []scenario.Mirror{cached, cached}, rejecting: []int{0, 1}, expectedFaults: []scenario.FaultKind{mirrorserver.CounterCached404},
@@ -182,6 +188,10 @@ func TestMirrorChild(t *testing.T) {
 			return err
 		},
 	}
+	if test.maxMbitPerSecond > 0 {
+		options.MirrorOptions = fmt.Sprint("#max_mbit_s=", test.maxMbitPerSecond)
+		options.Scenario.Cluster.Workers = cappedWorkerCount
+	}
 	log := &haltDetector{Writer: os.Stderr}
 	Run(t, options, log, func(ctx context.Context, options runner.Options) {
 		report, err := runner.Run(ctx, options)
@@ -235,6 +245,13 @@ func (c mirrorCase) checkRun(report *runner.Report, status *protocol.Status, has
 	for _, kind := range c.expectedFaults {
 		if !slices.ContainsFunc(report.FaultsFired, func(fault runner.FiredFault) bool { return fault.Action == string(kind) }) {
 			failures = append(failures, fmt.Errorf("expected the fault %s, actual %+v", kind, report.FaultsFired))
+		}
+	}
+	if c.maxMbitPerSecond > 0 {
+		share := 8e-6 * float64(status.Mirrors[0].BytesFetched) / *report.SecondsToSynced / c.maxMbitPerSecond
+		if share < 0.85 || share > 1.05 {
+			seconds := *report.SecondsToSynced
+			failures = append(failures, fmt.Errorf("expected a use of 85%% to 105%% of the cap, actual %.0f%% in %.1f s", 100*share, seconds))
 		}
 	}
 	if expected := c.noGoodCopy != ""; hasHalted != expected {

@@ -31,18 +31,12 @@ const (
 	// After a 429 the window grows by at most one request in growthFactor times Retry-After.
 	growthFactor      = 8
 	minGrowthInterval = minHedgeDelay / 2
-
-	// limiterBurstBytes is the largest read from a mirror with a bandwidth cap.
-	limiterBurstBytes = 32 << 10
-	// Under a low cap, a read is the bytes of limiterBurstSeconds. Every transfer of every process is one read ahead of the cap.
-	limiterBurstSeconds  = 0.05
-	minLimiterBurstBytes = 256
 )
 
 // mirror is the measured state of one mirror. Pool.mutex guards all but the first group of fields.
 type mirror struct {
 	name         string
-	limiter      *rate.Limiter
+	bandwidth    bandwidthCap
 	requestCount atomic.Uint64
 	bytesFetched atomic.Uint64
 	breaker      httpclient.Breaker
@@ -81,7 +75,7 @@ type mirror struct {
 
 func newMirror(name string) *mirror {
 	return &mirror{
-		name: name, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes), stats: protocol.MirrorStats{URL: name},
+		name: name, bandwidth: bandwidthCap{Limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes)}, stats: protocol.MirrorStats{URL: name},
 		window: initialConcurrency, failureRates: make(map[archive.Category]float64),
 	}
 }
@@ -93,23 +87,7 @@ func (m *mirror) configure(location *location, config protocol.MirrorConfig) {
 	}
 	m.maxBucketBytes = int64(cmp.Or(config.MaxBucketMiB, DefaultMaxBucketMiB)) << 20
 	m.window = min(m.window, float64(m.maxConcurrency))
-	limit := rate.Inf
-	if config.MaxMbitPerSecond > 0 {
-		limit = rate.Limit(config.MaxMbitPerSecond * 1e6 / 8)
-	}
-	m.limiter.SetLimit(limit)
-	m.limiter.SetBurst(int(min(max(float64(limit)*limiterBurstSeconds, minLimiterBurstBytes), limiterBurstBytes)))
-}
-
-// reserveBandwidth returns how long the cap delays sizeBytes, which may exceed a burst that configure has lowered.
-func (m *mirror) reserveBandwidth(sizeBytes int) (delay time.Duration) {
-	for sizeBytes > 0 {
-		count := min(sizeBytes, m.limiter.Burst())
-		if reservation := m.limiter.ReserveN(time.Now(), count); reservation.OK() {
-			sizeBytes, delay = sizeBytes-count, reservation.Delay()
-		}
-	}
-	return delay
+	m.bandwidth.configure(config.MaxMbitPerSecond)
 }
 
 func (m *mirror) hasFreeSlot() bool { return m.inFlight < int(m.window) }

@@ -158,6 +158,7 @@ func (p *Pool) GetStats() []protocol.MirrorStats {
 	for index, m := range p.mirrors {
 		stats[index] = m.stats
 		stats[index].Requests, stats[index].BytesFetched = m.requestCount.Load(), m.bytesFetched.Load()
+		stats[index].DemandMbitPerSecond = m.bandwidth.getDemand()
 		stats[index].RejectedFiles = slices.Clone(m.stats.RejectedFiles)
 	}
 	return stats

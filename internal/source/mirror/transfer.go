@@ -195,9 +195,9 @@ func (t *transfer) Read(buffer []byte) (int, error) {
 }
 
 func (t *transfer) readBody(buffer []byte) (int, error) {
-	isCapped := t.mirror.limiter.Limit() != rate.Inf
+	isCapped := t.mirror.bandwidth.Limit() != rate.Inf
 	if isCapped {
-		buffer = buffer[:min(len(buffer), t.mirror.limiter.Burst())]
+		buffer = buffer[:min(len(buffer), t.mirror.bandwidth.Burst())]
 	}
 	t.beginWait()
 	count, err := t.body.Read(buffer)
@@ -215,7 +215,7 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 		t.noteProgress()
 	}
 	if isCapped {
-		t.throttle(t.mirror.reserveBandwidth(count))
+		t.waitForBandwidth(count)
 	}
 	t.mirror.bytesFetched.Add(uint64(count))
 	if err == nil {

@@ -46,6 +46,8 @@ type MirrorStats struct {
 	// RejectedFiles holds the most recent of them, at most MaxRejectedFiles.
 	RejectedFiles []RejectedFile `json:"rejected_files"`
 	LastError     string         `json:"last_error,omitempty"` // of the latest transient error
+	// DemandMbitPerSecond is the part of the mirror's max_mbit_s that the process could use now. It is 0 without such a cap.
+	DemandMbitPerSecond float64 `json:"-" cbor:"demand,omitempty"`
 }
 
 // MaxRejectedFiles limits MirrorStats.RejectedFiles.

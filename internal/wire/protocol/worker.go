@@ -130,7 +130,7 @@ type WorkerReport struct {
 	// keeps open without a lease, or 0. A lease that starts at the next ledger
 	// continues that session and needs no snapshot.
 	RetainedLedger chain.Sequence
-	// Mirrors is sent when it has changed, at most once a second and with every Result.
+	// Mirrors is sent when it has changed, at most once a second unless it has a demand, and with every Result.
 	Mirrors []MirrorStats
 	// VerifiedCheckpoint is the highest checkpoint whose header file the worker has verified.
 	VerifiedCheckpoint chain.Sequence

@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+// idleShare is the part of a cap that is divided equally, so that an idle process can start a request and show its demand.
+const idleShare = 0.04
+
+// divideCap returns a share of limit for each demand. They sum to limit. Each process gets its
+// demand or as much as any other, and what nobody demands is divided equally.
+func divideCap(limit float64, demands []float64) []float64 {
+	shares, order := make([]float64, len(demands)), make([]int, len(demands))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(demands[a], demands[b]) })
+	remaining := (1 - idleShare) * limit
+	for position, index := range order {
+		shares[index] = min(demands[index], remaining/float64(len(order)-position))
+		remaining -= shares[index]
+	}
+	for index := range shares {
+		shares[index] += (remaining + idleShare*limit) / float64(len(shares))
+	}
+	return shares
+}
+
+// fetcher is a process that has a share of the sources' caps.
+type fetcher struct {
+	*session
+	name string // in mirrorUse
+}
+
+// shareBandwidth divides each max_mbit_s by the latest demands, once in a heartbeat and whenever a process has connected.
+func (l *leader) shareBandwidth(now time.Time) {
+	isCapped := func(config protocol.MirrorConfig) bool { return config.MaxMbitPerSecond > 0 }
+	if !slices.ContainsFunc(l.settings.Mirrors, isCapped) && !slices.ContainsFunc(l.settings.MetaSources, isCapped) {
+		return
+	}
+	var fetchers []fetcher
+	for _, name := range slices.Sorted(maps.Keys(l.workers.sessions)) {
+		fetchers = append(fetchers, fetcher{&l.workers.sessions[name].session, workerPrefix + name})
+	}
+	workerCount := len(fetchers)
+	for _, name := range slices.Sorted(maps.Keys(l.stores.sessions)) {
+		if l.settings.ReadThrough {
+			fetchers = append(fetchers, fetcher{&l.stores.sessions[name].session, storePrefix + name})
+		}
+	}
+	isOutdated := func(f fetcher) bool { return f.sharedSettings != l.settings }
+	if now.Sub(l.shareTime) < protocol.HeartbeatInterval && !slices.ContainsFunc(fetchers, isOutdated) {
+		return
+	}
+	l.shareTime = now
+	shares := make([]map[string]float64, len(fetchers))
+	for index := range shares {
+		shares[index] = map[string]float64{}
+	}
+	l.mirrorUse.addShares(shares, fetchers, l.settings.Mirrors)
+	l.mirrorUse.addShares(shares, fetchers[:workerCount], l.settings.MetaSources)
+	for index, f := range fetchers {
+		f.sharedSettings = l.settings
+		if !maps.Equal(f.shares, shares[index]) {
+			f.shares = shares[index]
+			f.hasNewShares = true
+			f.wake.Notify()
+		}
+	}
+}
+
+// addShares sets, by URL, the share of each of fetchers in each capped source.
+func (u *mirrorUse) addShares(shares []map[string]float64, fetchers []fetcher, sources []protocol.MirrorConfig) {
+	demands := make([]float64, len(fetchers))
+	for _, source := range sources {
+		if source.MaxMbitPerSecond == 0 {
+			continue
+		}
+		name := getMirrorName(source.URL)
+		for index, f := range fetchers {
+			demands[index] = u.last[statsKey{f.name, name}].DemandMbitPerSecond
+		}
+		for index, share := range divideCap(source.MaxMbitPerSecond, demands) {
+			shares[index][source.URL] = share
+		}
+	}
+}
+
+// applyShares returns settings with the caps of the session's process. Until it has a share, it gets a negligible one.
+func (s *session) applyShares(settings protocol.Settings) *protocol.Settings {
+	const initialShare = 1e-4
+	for _, sources := range []*[]protocol.MirrorConfig{&settings.Mirrors, &settings.MetaSources} {
+		*sources = slices.Clone(*sources)
+		for index, source := range *sources {
+			if source.MaxMbitPerSecond > 0 {
+				(*sources)[index].MaxMbitPerSecond = cmp.Or(s.shares[source.URL], initialShare*source.MaxMbitPerSecond)
+			}
+		}
+	}
+	return &settings
+}
