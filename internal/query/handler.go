@@ -115,8 +115,9 @@ type Handler struct {
 
 	feed ledgerFeed
 	// knownAccounts has accounts that are participants of a stitched transaction, which they stay.
-	knownAccounts *lru.Cache[[32]byte, struct{}]
-	feeStats      atomic.Pointer[sdkhorizon.FeeStats] // of the latest request
+	knownAccounts  *lru.Cache[[32]byte, struct{}]
+	operationCache *horizon.Cache
+	feeStats       atomic.Pointer[sdkhorizon.FeeStats] // of the latest request
 
 	// limiters has an *admission.Limiter for each class of requests, so that costly ones do not exclude cheap ones.
 	limiters                                       sync.Map
@@ -133,6 +134,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 		memory: admission.NewBudget(options.MemoryBytes), streamMemory: admission.NewBudget(options.MemoryBytes),
 		bodyMemory: admission.NewBudget(bodyMemoryBytes), parserMemory: admission.NewBudget(bodyMemoryBytes),
 	}
+	h.operationCache = horizon.NewCache(options.MemoryBytes / operationCacheDivisor)
 	h.knownAccounts, _ = lru.New[[32]byte, struct{}](knownAccountCount) // fails only for a size below 1
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
 	h.handleJSON("GET /v1/watermark", costOfStatus, h.getWatermark)

@@ -20,6 +20,8 @@ const (
 	maxUnindexedLedgers = 8
 	// knownAccountCount bounds Handler.knownAccounts.
 	knownAccountCount = 1 << 14
+	// operationCacheDivisor is the query memory over the capacity of Handler.operationCache.
+	operationCacheDivisor = 8
 	// recordExpansion is the memory of a page over that of its records, which includes the JSON of the largest.
 	recordExpansion = 2
 )
@@ -146,6 +148,9 @@ func (h *Handler) scanRecords(ctx context.Context, scan *recordScan, last chain.
 	// It reads as many ledgers at once as the remaining records are likely to need.
 	getWindow := func() int { return scan.remainingCount * ledgerCount / max(initialCount-scan.remainingCount, 1) }
 	read := func(ctx context.Context, sequence chain.Sequence) (*horizon.Ledger, error) {
+		if cached := h.operationCache.GetLedger(&selection, sequence); cached != nil {
+			return cached, nil
+		}
 		return h.readHorizonLedger(ctx, &selection, sequence)
 	}
 	for ledger, err := range mapLedgers(ctx, h.searchHorizonLedgers(ctx, &selection, last, initialCount), getWindow, read) {
@@ -153,9 +158,15 @@ func (h *Handler) scanRecords(ctx context.Context, scan *recordScan, last chain.
 			return err
 		}
 		ledgerCount++
-		if isContinued, err := scan.visitLedger(ledger, visit); !isContinued {
+		var visited []*horizon.Record
+		isContinued, err := scan.visitLedger(ledger, func(record *horizon.Record) bool {
+			visited = append(visited, record)
+			return visit(record)
+		})
+		if !isContinued {
 			return err
 		}
+		h.operationCache.AddRecords(&selection, ledger, visited)
 	}
 	if selection.IsDescending {
 		scan.AdvancePastLedger(horizon.FirstLedger)

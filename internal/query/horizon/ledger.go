@@ -103,6 +103,9 @@ type Ledger struct {
 	record       lazy[*Record]
 	// byAccount has the indexes of each participant's transactions, after IndexAccounts.
 	byAccount map[[32]byte][]int
+	// cachedRecords replaces all of the above in a ledger from a Cache.
+	isCached      bool
+	cachedRecords []*Record
 }
 
 // lazy is a value that is computed on first use.
@@ -188,6 +191,11 @@ func (l *Ledger) ListRecords(selection Selection) iter.Seq2[*Record, error] {
 				yield(l.record.get(l.encode))
 			}
 			return
+		}
+		for _, record := range iterate(l.cachedRecords, selection.IsDescending) {
+			if selection.IDs.contains(record.ID) && !yield(record, nil) {
+				return
+			}
 		}
 		for _, index := range iterate(l.listCandidates(&selection), selection.IsDescending) {
 			if !l.transactions[index].yieldRecords(&selection, yield) {
