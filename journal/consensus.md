@@ -67,7 +67,7 @@ Forgetting has a price: if every store and the leading coordinator are rolled ba
 forgotten, and that one is absent, its newer copy is not heard. The same holds for a store that was added later than every
 surviving record, unless `store_names` lists it. That is the assumption in `docs/guarantees.md`. The same mechanism could remove
 the second fault, but stores are rolled back together far more often than stores and coordinators are, so it should wait
-until the absent store's segments have been copied.
+until the absent store's segments have been copied. `placement.md` describes how that is done now.
 
 A declared loss is kept in the coordinator's memory only. A stored one would outlive the situation that it was made for.
 

@@ -1,0 +1,63 @@
+# Replica groups and zones
+
+## The problem
+
+Release ad0d03ff hashed each segment over all stores, so every pair of stores shared segments. With 2 of 15 stores down, 0.9% of the
+ledgers had no copy, and that refused every balance, history and "not found" and stopped the watermark. Nothing knew of zones. The
+balancer counted segments, filled one store at a time, and did nothing during a sync, so a full node stayed stuck after a store was added.
+
+Three things were needed from one mechanism: few fatal pairs and none within a zone, shares that follow capacity, and little movement when
+stores come and go. A slow store also had to keep getting less, which the credit of `flow-control.md` gives.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Rendezvous hashing with a zone rule | Survives a zone, but two thirds of all pairs stay fatal, and a search must ask every store |
+| A hash ring whose neighbors are a group | Stable without zones. With zones the ring must alternate them, and one added store shifts the rest |
+| A function of the present stores: McNaughton's wrap-around rule over capacities | Exact weights, distinct zones, at most one group for each store. One added store changes nearly every pair |
+| Groups inferred from the inventories by each leader | No state, but the weights of overlapping groups cannot be recovered, so a failover would move data |
+| **Keep the valid groups, dissolve the few that block a better plan, and apply the wrap-around rule to the unused capacity** | Built. The record has the groups as indexes, about 25 bytes each |
+
+No segment is bound to a group by its hash. A worker takes the first group that grants credit, and a segment is in place if its holders are any group.
+So flow control is unchanged but for its unit, and a change of the weights moves nothing until a store is a quarter off its share.
+
+The same function runs twice. *Home* groups are planned for the stores that are expected to stay. *Upload* groups are planned from them for the stores that
+are writable now. Skipping the damaged groups would have been simpler, but with two replicas it idles half of the surviving stores, and with three it leaves no group.
+When the absent stores are given up, the home groups become those upload groups, so what was written meanwhile stays.
+
+| Stores | Groups when planned at once | When added one at a time |
+|---|---|---|
+| 48 in three zones, 2 replicas | 24 of 1,128 pairs | 36 |
+| 48 without zones | 24 | 47 |
+| 15 in three zones | 15 of 105 | not counted |
+
+## What it costs
+
+One lost store is restored from its one or two partners, not from all stores, so their links bound that repair. A lost zone has as many sources as stores.
+A slow store also slows the partner that it does not share with another group. A clone from several endpoints can no longer guess the holder of a segment, and asks more of them.
+
+## Wrong guesses
+
+- **Scaling every store of the largest zone by the same factor.** With as many zones as replicas, each added store then cut a sliver from every group: 139 groups
+  for 64 stores. Now a store may use its whole weight, and only a starved one dissolves a group: 64 groups.
+- **Equal counts of segments are equal bytes.** The old balancer made that true by scanning history with a stride. Segments that choose a group in ascending order do
+  not: 12 stores had 130 segments each, and 45 to 411 MB. The load of a segment is now its ledgers plus its transactions, which gave 194 to 234 MB.
+- **Stores are added together.** Each `store add` is a commit and a new plan. Segments kept the group that they had chosen under the first plan, and moved twice.
+  With that and the bytes fixed, 4 to 12 stores went from 59% to 82% of the links' rate; the two were not measured apart.
+- **A copy in flight is always worth finishing.** Ten drains in turn finished 32 copies for each store towards groups that no longer existed. Cancelling them, while the draining store
+  still has the segment, cut the traffic from 1,907 to 1,618 MB, and 16 to 6 stores went from 62% to 73%.
+- **Capacity matters from the start.** A disk of 200 MB beside one of 50 GB got no segment of a node of 5 MB, and so never noticed that something else had filled it. Capacity now counts only up to
+  eight times the node's bytes, and a store reports a full disk by itself.
+- **The groups can be committed at once.** That commit delayed the removal of a drained store behind it. They are committed after 3 s without a change.
+
+## Voters and absent stores
+
+Zones limit the voters only while working members are in three of them, since no choice survives the loss of either of two. A coordinator is then preferred to a store in a zone that has its
+share. Five voters need five stores within the limit.
+
+A store is forgotten in two steps, because the two facts have different owners. The scheduling leader records that the store is replaced, once it is lost and every stitched ledger has all its replicas.
+The raft leader then forgets it after 30 s without a raft node, and names it again in the entry that admits it. One flag set by the scheduler would be wrong for a store that reaches the voters but not
+the scheduler. The exhaustive search has a case for it. The price is that of `consensus.md` for coordinators: a rollback of all other members to a time at which the store was forgotten is not detected while it is absent.
+
+The watermark still stays while a stitched range has no copy. Groups make that rare, and the loss of a zone no longer causes it.
