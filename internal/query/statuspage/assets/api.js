@@ -22,6 +22,7 @@
  *   replicas: number, leader: string, epoch: number, following: boolean, progress: Progress, ranges: RangeStatus[], halt?: Halt,
  *   lag_ledgers: number | null, tip_evidence_age_seconds: number | null, lost_leases: LostLease[] | null,
  *   coordinators: {name: string, version: string, connected: boolean}[] | null, synced_ledger: number | null, voters: string[],
+ *   zones: {name: string, survives_loss: boolean, risks: string[]}[] | null,
  *   clone?: {sources: string[], source_ledger: number, source_syncing: boolean, bytes_per_second: number},
  *   provenance: {range: LedgerRange, method: string, cloned_from?: string, meta_proven_by?: string, pending_merges_proven_by?: string}[] | null}} NodeStatus
  * @typedef {{time: string, watermark: number, target: number, ledgers_committed: number, ledgers_per_second: number}} Sample

@@ -164,7 +164,10 @@ function renderStores({ stores, replicas, progress }) {
 }
 
 /** @param {NodeStatus} node */
-function renderCoordinators({ coordinators, leader }) {
+function renderCoordinators({ coordinators, leader, zones }) {
+  setContent("zones", ...(zones ?? []).map(({ name, survives_loss: survivesLoss, risks }) => survivesLoss
+    ? createElement("span", "ok", `survives the loss of ${name}`)
+    : createElement("span", "colored warning", `would not survive the loss of ${name}: ${risks.join("; ")}`)));
   setContent("coordinators", ...(coordinators ?? []).map(({ name, connected }) =>
     createElement("span", connected ? "ok" : "colored failure", `${name} ${name === leader ? "leading" : connected ? "ok" : "disconnected"}`)));
 }
