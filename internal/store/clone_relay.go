@@ -29,11 +29,10 @@ func (c *cloneServer) relayRequest(writer http.ResponseWriter, request *http.Req
 	if isLocalOnly(request) {
 		return err
 	}
-	var stores []protocol.StoreInfo
-	for _, member := range c.reader.ListMembers() {
-		stores = append(stores, protocol.StoreInfo{Member: member, Writable: member.Name != c.options.Name})
-	}
-	for _, peer := range protocol.RankStores(stores, uint64(segments.GetIdentity().SegmentSize.Index(ledger))) {
+	for _, peer := range c.reader.ListLikelyHolders(segments.GetIdentity().SegmentSize.Index(ledger)) {
+		if peer.Name == c.options.Name {
+			continue
+		}
 		switch isAnswered, peerError := c.relayToPeer(writer, request, peer); {
 		case isAnswered:
 			return nil

@@ -62,7 +62,7 @@ func (s *cloneSources) getState(url string) (*sourceState, error) {
 	return state.(*sourceState), nil
 }
 
-// listCandidates orders sources for the aligned range with the given index as their own node places it. Of several
+// listCandidates orders sources for the aligned range with the given index, in a way that spreads the ranges. Of several
 // endpoints, each is first asked only for what its own store holds, so that the data crosses the source's network once.
 func (s *cloneSources) listCandidates(sources []protocol.CloneSource, index int) (candidates []cloneCandidate, _ error) {
 	members := make([]protocol.StoreInfo, len(sources))

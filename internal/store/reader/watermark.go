@@ -1,8 +1,10 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"ledgersync/internal/platform/admission"
@@ -46,6 +48,20 @@ func (r *Reader) ListMembers() (members []protocol.Member) {
 			members = append(members, store.Member)
 		}
 	}
+	return members
+}
+
+// ListLikelyHolders returns ListMembers for an aligned range: one store of each replica group, in the order in which workers
+// try the groups, and then the others.
+func (r *Reader) ListLikelyHolders(index int) (ranked []protocol.Member) {
+	if stores := r.leaderStores.Load(); stores != nil {
+		for _, group := range protocol.RankGroups(*stores, uint64(index)) {
+			ranked = append(ranked, group[0])
+		}
+	}
+	members := r.ListMembers()
+	getRank := func(member protocol.Member) uint { return uint(slices.Index(ranked, member)) } // An absent one is last.
+	slices.SortStableFunc(members, func(a, b protocol.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return members
 }
 
