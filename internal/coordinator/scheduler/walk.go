@@ -11,7 +11,7 @@ import (
 
 // assignWalks gives header walks to idle workers. It returns true while walks
 // make progress on more than a tenth of the chain: chunks cut from the anchored
-// rest would be too small to repay their snapshots.
+// rest would be too small to repay their snapshots. It also does while shallow chunks would lack anchors.
 func (s *Scheduler) assignWalks(now time.Time) bool {
 	var running []chain.Range
 	failures := s.walker.ListFailures()
@@ -36,7 +36,15 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 		}
 	}
 	anchors := s.config.Anchors
-	return len(running) > 0 && len(failures) == 0 && anchors.CountLedgers() < anchors.GetHighest()/10*9
+	isMostlyUnanchored := anchors.CountLedgers() < anchors.GetHighest()/10*9
+	return len(running) > 0 && len(failures) == 0 && (isMostlyUnanchored || slices.ContainsFunc(running, s.anchorsDeepLevels))
+}
+
+// anchorsDeepLevels reports whether a shallow chunk could start above walk before that has ended. The chunk reads
+// the state files of checkpoints as far back as its oldest bucket, and would load a whole snapshot without their anchors.
+func (s *Scheduler) anchorsDeepLevels(walk chain.Range) bool {
+	_, isAnchoredAbove := s.config.Anchors.GetHash(walk.Last.Checkpoint() + chain.CheckpointLedgers)
+	return s.config.RemoteLevel > 0 && isAnchoredAbove
 }
 
 // findWalkFloor returns the lowest ledger that needs an anchor.
