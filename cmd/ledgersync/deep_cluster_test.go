@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -14,6 +16,7 @@ import (
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
@@ -156,6 +159,34 @@ func TestStoresMakeTheObjectsOfDeepBuckets(t *testing.T) {
 			t.Errorf("mirror %s: expected no fallback and an object from each store, actual %d and %d", mirror, fallbackCount, objectCount)
 		}
 		requireEqualFiles(t, "mirror "+mirror, expected, actual)
+	}
+}
+
+// The segments up to restartLedger have the four snaps of level 4 whose merge is the curr of level 5 at commitCheckpoint.
+func TestStoreMergesADeepBucketThatNoMirrorHas(t *testing.T) {
+	t.Parallel()
+	const restartLedger, commitCheckpoint = 3327, 3647
+	source, directory := generatortest.Generate(t, 4095, 2), t.TempDir()
+	ledgers := laketest.ReplayArchive(t, source.ArchiveDirectory, source.Manifest.Passphrase).Ledgers
+	anchor := formatAnchor(restartLedger, ledgers[restartLedger-2].Hash)
+	statePath := archive.GetCheckpointPath(archive.CategoryHistory, commitCheckpoint)
+	stateFile, err := os.ReadFile(filepath.Join(source.ArchiveDirectory, statePath))
+	requireNoError(t, err)
+	state, err := archive.ParseState(stateFile)
+	requireNoError(t, err)
+	bucketPath := archive.GetBucketPath(state.Levels[5].Curr)
+	expected, err := os.ReadFile(filepath.Join(source.ArchiveDirectory, bucketPath))
+	requireNoError(t, err)
+	requireNoError(t, os.Remove(filepath.Join(source.ArchiveDirectory, bucketPath)))
+	arguments := []string{"--workers", "1", "--remote-level", "5"}
+	first := append([]string{"--mirror", source.ArchiveDirectory, "--trusted-hash", anchor, "--exit-when-synced"}, arguments...)
+	startCommand(t, listSyncArguments(directory, first)...).requireExit(t, exitSuccess)
+	url := startSync(t, directory, source, arguments...).waitForEndpoint(t, source.Manifest.Tip)
+	if fallbackCount := requireShallowChunks(t, directory); fallbackCount > 0 {
+		t.Errorf("expected no fallback, actual %d", fallbackCount)
+	}
+	if _, actual := fetchURL(t, url+"/archive/"+bucketPath); actual != string(expected) {
+		t.Errorf("%s: expected the %d bytes of the reference, actual %d others", bucketPath, len(expected), len(actual))
 	}
 }
 

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"io"
 	"math"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -56,15 +54,7 @@ func (s *surveyor) sampleSnapshots(ctx context.Context, estimate scheduler.Estim
 
 // measureSnapshot returns the unproven size of the snapshot of checkpoint, or the zero value after an error.
 func (s *surveyor) measureSnapshot(ctx context.Context, checkpoint chain.Sequence) scheduler.SnapshotSample {
-	var state *archive.State
-	request := mirror.Request{File: archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint}, IsOptional: true}
-	_, err := s.pool.Fetch(ctx, request, func(content io.Reader) error {
-		data, err := archive.ReadStateFile(content)
-		if err == nil {
-			state, err = archive.ParseState(data)
-		}
-		return err
-	})
+	state, err := s.pool.GetUnprovenState(ctx, checkpoint)
 	if err != nil {
 		return scheduler.SnapshotSample{}
 	}

@@ -33,9 +33,12 @@ func (s *server) shouldSearchSegments() bool {
 	return !s.mirrors.isEnabled() || s.reader.GetReportedLedger() > 0
 }
 
-// newBucketFetch returns how the cache gets a bucket: from its own object, from the cache of the peer that request names, from any store's segment, or from the mirrors.
+// newBucketFetch returns how the cache gets a bucket: from its own object, from the cache of the peer that request names,
+// from any store's segment, by merging its inputs, or from the mirrors.
 func (s *server) newBucketFetch(request *http.Request) bucketlist.FetchFunc {
 	peer := storeclient.BucketRoute{Address: request.URL.Query().Get(storeclient.PeerParameter)}
+	commitCheckpoint, _ := parseSequence(request.URL.Query().Get(storeclient.CommitParameter)) // It is only a hint.
+	isUnproven := request.URL.Query().Has(storeclient.UnprovenParameter)
 	return func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		var consumeErr error
 		consumeContent := func(content io.Reader) error {
@@ -66,7 +69,13 @@ func (s *server) newBucketFetch(request *http.Request) bucketlist.FetchFunc {
 				s.logger.Debug("a segment did not supply a bucket", "hash", hash, "error", err)
 			}
 		}
-		return s.mirrors.fetchBucket(ctx, hash, consumeContent)
+		if commitCheckpoint != 0 {
+			err := s.mergeBucket(ctx, segment.ObjectID{Checkpoint: commitCheckpoint, Hash: hash}, consumeContent)
+			if s.logger.Debug("bucket merged", "hash", hash, "error", err); isFinal(err) {
+				return err
+			}
+		}
+		return s.mirrors.fetchBucket(ctx, hash, isUnproven, consumeContent)
 	}
 }
 
@@ -106,6 +115,10 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 		return s.serveSegmentBucket(response, request, hash, checkpoint)
 	}
 	scope := storeclient.BucketScope(request.URL.Query().Get(storeclient.ScopeParameter))
+	if scope == storeclient.ScopeStatus {
+		_, _ = io.WriteString(response, string(s.getBucketStatus(request.Context(), hash))) // fails only if the client is gone
+		return nil
+	}
 	isCached := s.bucketCache.Contains(hash)
 	if scope != storeclient.ScopeCache && !isCached && s.shouldSearchSegments() {
 		if location, isFound := s.reader.LocateBucket(request.Context(), hash); isFound && location.Address == "" {

@@ -29,6 +29,9 @@ type mirrorSource struct {
 	pool         atomic.Pointer[mirror.Pool] // nil until read-through is first enabled
 	readThrough  atomic.Bool
 	isConfigured atomic.Bool
+	// remoteLevel is that of the settings, and stores the last list of a leader. They locate the inputs of a deep bucket.
+	remoteLevel atomic.Int32
+	stores      atomic.Pointer[[]protocol.StoreInfo]
 }
 
 // configure is not safe for concurrent use with itself.
@@ -45,6 +48,7 @@ func (m *mirrorSource) configure(settings *protocol.Settings, options *Options) 
 		}
 	}
 	m.readThrough.Store(settings.ReadThrough && err == nil)
+	m.remoteLevel.Store(int32(settings.RemoteLevel))
 	m.isConfigured.Store(true)
 	return err
 }
@@ -64,8 +68,16 @@ func (m *mirrorSource) close() {
 	}
 }
 
+// fetchUnprovenState is a deeplevels.StateFunc.
+func (m *mirrorSource) fetchUnprovenState(ctx context.Context, checkpoint chain.Sequence) (*archive.State, error) {
+	if !m.isEnabled() {
+		return nil, errNoSettings
+	}
+	return m.pool.Load().GetUnprovenState(ctx, checkpoint)
+}
+
 // fetchBucket calls consume with the content of one mirror's copy after another, until it has verified the hash.
-func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, consume func(content io.Reader) error) error {
+func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, isUnproven bool, consume func(content io.Reader) error) error {
 	if !m.isConfigured.Load() {
 		return fmt.Errorf("fetch bucket %s: %w", hash, errNoSettings)
 	}
@@ -74,7 +86,8 @@ func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, consume
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	_, err := m.pool.Load().Fetch(ctx, mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}}, func(content io.Reader) error {
+	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, IsUnproven: isUnproven}
+	_, err := m.pool.Load().Fetch(ctx, request, func(content io.Reader) error {
 		err := consume(content)
 		if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); isDiskError {
 			abort(err) // so that the mirror is not blamed

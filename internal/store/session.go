@@ -70,6 +70,7 @@ func (s *session) applyView(command *protocol.StoreCommand) {
 	}
 	if command.Stores != nil {
 		s.reader.SetLeaderStores(command.Stores)
+		s.mirrors.stores.Store(&command.Stores)
 	}
 	if command.Condition != nil {
 		s.reader.SetCondition(*command.Condition)

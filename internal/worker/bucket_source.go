@@ -24,6 +24,8 @@ type bucketHome struct {
 	key uint64 // for protocol.RankStores
 	// isShared is true if a store should fetch it from the mirrors, once for all workers.
 	isShared bool
+	// commitCheckpoint is that of storeclient.BucketRoute.
+	commitCheckpoint chain.Sequence
 }
 
 // recordHomes remembers where the buckets of the state file that l loads belong.
@@ -33,7 +35,8 @@ func (l *lease) recordHomes(state *archive.State) {
 			home := bucketHome{key: binary.BigEndian.Uint64(hash[:]), isShared: level > firstSharedLevel || level == firstSharedLevel && !isCurr}
 			if home.isShared {
 				position := bucketlist.Position{Checkpoint: state.CurrentLedger, BucketID: bucketlist.BucketID{Level: level, IsCurr: isCurr}}
-				home.key = l.getPlacementKey(position.GetCommitCheckpoint())
+				home.commitCheckpoint = position.GetCommitCheckpoint()
+				home.key = l.getPlacementKey(home.commitCheckpoint)
 			}
 			l.homes.Store(hash, home)
 		}
@@ -60,7 +63,11 @@ func (s *source) fetchBucket(ctx context.Context, hash chain.Hash, home bucketHo
 			scope = storeclient.ScopeMirrors
 		}
 		stores, _, _ := s.worker.getStores()
-		err := s.worker.storeClient.FetchBucket(ctx, storeclient.ListBucketRoutes(stores, home.key), hash, scope, func(compressed io.Reader) error {
+		routes := storeclient.ListBucketRoutes(stores, home.key)
+		for index := range routes {
+			routes[index].CommitCheckpoint = home.commitCheckpoint
+		}
+		err := s.worker.storeClient.FetchBucket(ctx, routes, hash, scope, func(compressed io.Reader) error {
 			return segment.DecodeFile(compressed, func(content io.Reader) error { return consume(archive.NewBucketReader(content, hash)) })
 		})
 		if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); err == nil || isDiskError {

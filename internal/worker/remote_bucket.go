@@ -171,6 +171,7 @@ func (b *remoteBucket) queryStore(l *lease, route storeclient.BucketRoute, query
 			}
 		}()
 	}
+	route.CommitCheckpoint = b.getCommitCheckpoint()
 	return l.worker.storeClient.QueryBucket(ctx, route, b.id.Hash, query)
 }
 
@@ -195,9 +196,17 @@ func (b *remoteBucket) startMove(ctx context.Context, w *worker, routes []storec
 	})
 }
 
+// getCommitCheckpoint returns storeclient.BucketRoute.CommitCheckpoint. No store can repeat a merge with shadows.
+func (b *remoteBucket) getCommitCheckpoint() chain.Sequence {
+	if b.hasShadows {
+		return 0
+	}
+	return b.id.Checkpoint
+}
+
 // getRouteTo returns the route by which the store at address takes the bucket from the one that has answered.
 func (b *remoteBucket) getRouteTo(address string) storeclient.BucketRoute {
-	route := storeclient.BucketRoute{Address: address}
+	route := storeclient.BucketRoute{Address: address, CommitCheckpoint: b.getCommitCheckpoint()}
 	if last := b.lastAddress.Load(); last != nil && *last != address {
 		route.PeerAddress = *last
 	}

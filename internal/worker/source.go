@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 
@@ -64,18 +63,7 @@ func (s *source) getHeaderFile(ctx context.Context, request mirror.HeaderRequest
 // probePublication returns nil if a mirror has the state file of the checkpoint
 // of anchor, which an archive publishes after the checkpoint's other files.
 func (s *source) probePublication(ctx context.Context, anchor chain.Anchor) error {
-	file := archive.File{Category: archive.CategoryHistory, Checkpoint: anchor.Ledger.Checkpoint()}
-	_, err := s.pool.Fetch(ctx, mirror.Request{File: file, IsOptional: true}, func(content io.Reader) error {
-		data, err := archive.ReadStateFile(content)
-		if err != nil {
-			return err
-		}
-		state, err := archive.ParseState(data)
-		if err == nil && state.CurrentLedger != file.Checkpoint {
-			return fmt.Errorf("state file has currentLedger %d, expected %d", state.CurrentLedger, file.Checkpoint)
-		}
-		return err
-	})
+	_, err := s.pool.GetUnprovenState(ctx, anchor.Ledger.Checkpoint())
 	return err
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/sep54"
 )
 
@@ -53,9 +55,35 @@ func (s *Server) getPermanentFault(path string) (fault, counter scenario.FaultKi
 	return fault, fault
 }
 
+// claimShadows returns file, with a pending merge if it is the state file before one of Options.NoGoodCopyCurrs. No hash covers that field.
+func (s *Server) claimShadows(path string, file *content) (*content, error) {
+	for _, position := range s.options.NoGoodCopyCurrs {
+		if path != archive.GetCheckpointPath(archive.CategoryHistory, position.Checkpoint-chain.CheckpointLedgers) {
+			continue
+		}
+		data, err := file.readAll()
+		if err != nil {
+			return nil, err
+		}
+		state, err := archive.ParseState(data)
+		if err != nil {
+			return nil, err
+		}
+		if next := &state.Levels[position.Level].Next; next.State == archive.NextClear {
+			*next = archive.Next{State: archive.NextOutput, Output: state.Levels[position.Level].Curr}
+		}
+		file = newMemoryContent(state.Encode())
+	}
+	return file, nil
+}
+
 // serveFile sends an existing file with its permanent fault. If it returns an
 // error, nothing was sent.
 func (s *Server) serveFile(reply *response, file *content) error {
+	file, err := s.claimShadows(reply.path, file)
+	if err != nil {
+		return err
+	}
 	fault, counter := s.getPermanentFault(reply.path)
 	isCompressed := strings.HasSuffix(reply.path, ".gz")
 	header := reply.Header()

@@ -52,6 +52,7 @@ type Options struct {
 	// NoGoodCopy lists paths that are always bad.
 	NoGoodCopy []string
 	// NoGoodCopyCurrs lists further such files: the curr of a level in the state file of a checkpoint.
+	// The state file before it claims that the merge has shadows, so that no store replaces the file by merging its inputs.
 	NoGoodCopyCurrs []bucketlist.Position
 }
 

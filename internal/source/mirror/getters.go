@@ -100,6 +100,22 @@ func (p *Pool) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []b
 	return data, nil
 }
 
+// GetUnprovenState returns the first well-formed copy of a state file, as a hint. It asks each mirror once.
+func (p *Pool) GetUnprovenState(ctx context.Context, checkpoint chain.Sequence) (state *archive.State, err error) {
+	request := Request{File: archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint}, IsOptional: true}
+	_, err = p.Fetch(ctx, request, func(content io.Reader) error {
+		data, err := archive.ReadStateFile(content)
+		if err == nil {
+			state, err = archive.ParseState(data)
+		}
+		if err == nil && state.CurrentLedger != checkpoint {
+			return fmt.Errorf("state file has currentLedger %d, expected %d", state.CurrentLedger, checkpoint)
+		}
+		return err
+	})
+	return state, err
+}
+
 // GetBucket implements [engine.Source]. An error of consume that the content
 // did not cause, such as a full disk, is returned as it is and ends the call.
 func (p *Pool) GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {

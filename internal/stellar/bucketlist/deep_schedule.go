@@ -48,14 +48,21 @@ func GetNextDeepChange(checkpoint chain.Sequence, firstLevel int) chain.Sequence
 func ListDeepParts(checkpoint chain.Sequence, firstLevel int) []Position {
 	parts := []Position{{checkpoint, BucketID{Level: firstLevel - 1}}}
 	for level := firstLevel; level < LevelCount-1; level++ {
-		for commit := getLastSpill(checkpoint, level-1); commit > 0; commit -= getSpillInterval(level - 1) {
-			if parts = append(parts, Position{commit - 1, BucketID{Level: level - 1}}); isSpillLedger(commit, level) {
-				break
-			}
-		}
+		parts = append(parts, ListCurrInputs(checkpoint, level)...)
 		parts = append(parts, Position{checkpoint, BucketID{Level: level}})
 	}
 	return append(parts, Position{checkpoint, BucketID{Level: LevelCount - 1, IsCurr: true}})
+}
+
+// ListCurrInputs returns, newest first, the snaps that have been merged into the curr of a level above the last. Some may be empty.
+func ListCurrInputs(checkpoint chain.Sequence, level int) (inputs []Position) {
+	for commit := getLastSpill(checkpoint, level-1); commit > 0; commit -= getSpillInterval(level - 1) {
+		inputs = append(inputs, Position{commit - 1, BucketID{Level: level - 1}})
+		if isSpillLedger(commit, level) {
+			break
+		}
+	}
+	return inputs
 }
 
 // GetMergeVersionLedger returns the ledger whose protocol decides whether the merge that is pending into a

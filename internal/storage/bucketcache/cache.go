@@ -109,6 +109,13 @@ func (c *Cache) Contains(hash chain.Hash) bool {
 	return c.entries[hash] != nil
 }
 
+// IsComplete reports whether a bucket is cached.
+func (c *Cache) IsComplete(hash chain.Hash) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries[hash] != nil && c.entries[hash].bucket != nil
+}
+
 // GetSizeBytes returns the size of the cached buckets.
 func (c *Cache) GetSizeBytes() int64 {
 	c.mutex.Lock()

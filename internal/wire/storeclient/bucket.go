@@ -18,7 +18,8 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// A store supplies a bucket from its cache, from a peer's cache, from any store's segment or from the mirrors, in this order.
+// A store supplies a bucket from its cache, from a peer's cache, from any store's segment,
+// by merging other buckets or from the mirrors, in this order.
 const (
 	// BucketsPath takes a GET of BucketsPath+"/HASH", for the whole bucket, and a POST of a bucketlist query.
 	// The reply to that is a MinLZ stream of the hash, two little-endian 64-bit numbers and the answer. They are BucketBytes and QueueTime of BucketAnswer.
@@ -27,6 +28,10 @@ const (
 	ScopeParameter = "scope"
 	// PeerParameter is the address of a store that may have the bucket in its cache.
 	PeerParameter = "peer"
+	// CommitParameter is BucketRoute.CommitCheckpoint.
+	CommitParameter = "commit"
+	// UnprovenParameter is present for BucketRoute.IsUnproven.
+	UnprovenParameter = "unproven"
 	// CheckpointParameter, in a GET, names the checkpoint of a segment of that store which has the bucket.
 	CheckpointParameter = "checkpoint"
 
@@ -46,10 +51,40 @@ const (
 	ScopeNode BucketScope = "node"
 	// ScopeMirrors adds the bucket to the cache if no segment has it.
 	ScopeMirrors BucketScope = "mirrors"
+	// ScopeStatus gives a BucketStatus instead of the bucket.
+	ScopeStatus BucketScope = "status"
 )
 
+// BucketStatus is how soon a store can supply a bucket without the mirrors.
+type BucketStatus string
+
+// The values of BucketStatus.
+const (
+	// BucketUnknown stands for a failed request.
+	BucketUnknown BucketStatus = ""
+	BucketAbsent  BucketStatus = "absent"
+	BucketLoading BucketStatus = "loading"
+	// BucketComplete means that the store's cache or any store's segment has the bucket.
+	BucketComplete BucketStatus = "complete"
+)
+
+// ProbeBucket returns the status of a bucket at the store at address.
+func (c *Client) ProbeBucket(ctx context.Context, address string, hash chain.Hash) BucketStatus {
+	text, err := c.fetchText(ctx, address, fmt.Sprintf("%s/%s?%s=%s", BucketsPath, hash, ScopeParameter, ScopeStatus))
+	if err != nil {
+		return BucketUnknown
+	}
+	return BucketStatus(text)
+}
+
 // BucketRoute is the store to ask for a bucket, and another that may have it.
-type BucketRoute struct{ Address, PeerAddress string }
+type BucketRoute struct {
+	Address, PeerAddress string
+	// CommitCheckpoint, unless it is 0, is the first checkpoint that lists the bucket. From it the store finds the bucket's inputs.
+	CommitCheckpoint chain.Sequence
+	// IsUnproven means that the hash may name no bucket, so that no mirror is blamed for lacking it.
+	IsUnproven bool
+}
 
 // ListBucketRoutes returns the stores to ask, in order, for a bucket with a key for protocol.RankStores.
 // Each takes the bucket from the first if that has it, and the first from the second.
@@ -65,7 +100,13 @@ func ListBucketRoutes(stores []protocol.StoreInfo, key uint64) (routes []BucketR
 	return routes
 }
 
-func (r BucketRoute) encodePeer() string { return url.Values{PeerParameter: {r.PeerAddress}}.Encode() }
+func (r BucketRoute) encodeParameters() string {
+	parameters := url.Values{PeerParameter: {r.PeerAddress}, CommitParameter: {fmt.Sprint(uint32(r.CommitCheckpoint))}}
+	if r.IsUnproven {
+		parameters.Set(UnprovenParameter, "true")
+	}
+	return parameters.Encode()
+}
 
 // FetchBucket calls consume with a bucket for segment.DecodeFile, from the first of routes that answers.
 //
@@ -74,7 +115,7 @@ func (r BucketRoute) encodePeer() string { return url.Values{PeerParameter: {r.P
 func (c *Client) FetchBucket(ctx context.Context, routes []BucketRoute, hash chain.Hash, scope BucketScope, consume func(compressed io.Reader) error) error {
 	err := fmt.Errorf("fetch bucket %s: no store is connected: %w", hash, ErrNotFound)
 	for _, route := range routes {
-		path := fmt.Sprintf("%s/%s?%s=%s&%s", BucketsPath, hash, ScopeParameter, scope, route.encodePeer())
+		path := fmt.Sprintf("%s/%s?%s=%s&%s", BucketsPath, hash, ScopeParameter, scope, route.encodeParameters())
 		if err = c.fetch(ctx, route.Address, path, func(transfer *download) error { return consume(transfer) }); err == nil || ctx.Err() != nil {
 			break
 		}
@@ -152,7 +193,8 @@ func (c *Client) FetchProducedObject(ctx context.Context, address, id string, co
 
 // post returns the whole reply to an idempotent POST.
 func (c *Client) post(ctx context.Context, route BucketRoute, path string, body []byte) ([]byte, error) {
-	transfer := &download{ctx: ctx, client: c, url: "https://" + route.Address + path + "?" + route.encodePeer(), isPost: true, requestBody: body}
+	target := "https://" + route.Address + path + "?" + route.encodeParameters()
+	transfer := &download{ctx: ctx, client: c, url: target, isPost: true, requestBody: body}
 	defer transfer.close()
 	var reply bytes.Buffer
 	err := transfer.open()

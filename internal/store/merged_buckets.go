@@ -1,0 +1,155 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/source/deeplevels"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/storeclient"
+)
+
+const (
+	// mergePlanTimeout bounds the search for the inputs of a bucket, which delays its fetch from the mirrors.
+	mergePlanTimeout = 2 * time.Second
+	// inputLoadTimeout ends the wait for the inputs, since false state files could make two merges wait for each other.
+	inputLoadTimeout = time.Minute
+	// maxAwaitedInputLevel is the deepest level whose snaps a merge waits for. They load in a few seconds.
+	// The chunks that wait for a larger merge would wait a third longer; see journal/mirror-bytes.md.
+	maxAwaitedInputLevel = 7
+)
+
+var errTooFewInputs = errors.New("the node has fewer than half of the inputs")
+
+// mergeInput is a bucket that a store supplies for a merge.
+type mergeInput struct {
+	deeplevels.Part
+	route  storeclient.BucketRoute
+	status storeclient.BucketStatus
+}
+
+// mergeBucket calls consume with the merge of the snaps that make up the deep bucket id, if the node has at least half
+// of them. The mirrors then send the other snaps, which are smaller than their merge and which other chunks need too.
+// Nothing proves the state files that name the inputs, so consume must verify the hash.
+func (s *server) mergeBucket(ctx context.Context, id segment.ObjectID, consume func(content io.Reader) error) error {
+	inputs, err := s.planMerge(ctx, id)
+	if err != nil {
+		return err
+	}
+	if err := s.loadInputs(ctx, inputs); err != nil {
+		return err
+	}
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var readers []io.Reader
+	for _, input := range slices.Backward(inputs) {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		readers = append(readers, reader)
+		streams.Go(func() { writer.CloseWithError(s.copyInput(ctx, input, writer)) })
+	}
+	merged, output := io.Pipe()
+	defer merged.Close()
+	streams.Go(func() { output.CloseWithError(bucketlist.MergeStreams(output, readers)) })
+	return consume(merged)
+}
+
+// loadInputs precedes the first download of an input, since a store ends a download that is not read.
+func (s *server) loadInputs(ctx context.Context, inputs []*mergeInput) error {
+	ctx, cancel := context.WithTimeout(ctx, inputLoadTimeout)
+	defer cancel()
+	loads, ctx := errgroup.WithContext(ctx)
+	for _, input := range inputs {
+		if input.status != storeclient.BucketComplete {
+			loads.Go(func() error {
+				_, err := s.client.QueryBucket(ctx, input.route, input.Hash, nil)
+				return err
+			})
+		}
+	}
+	return loads.Wait()
+}
+
+// copyInput asks only one store, since a merge cannot start an input again.
+func (s *server) copyInput(ctx context.Context, input *mergeInput, output io.Writer) error {
+	routes := []storeclient.BucketRoute{input.route}
+	return s.client.FetchBucket(ctx, routes, input.Hash, storeclient.ScopeNode, func(compressed io.Reader) error {
+		return segment.DecodeFile(compressed, func(content io.Reader) error { return segment.CopyBlocks(output, content) })
+	})
+}
+
+// planMerge returns the inputs of id, newest first, if merging them is better than fetching id.
+func (s *server) planMerge(ctx context.Context, id segment.ObjectID) ([]*mergeInput, error) {
+	ctx, cancel := context.WithTimeout(ctx, mergePlanTimeout)
+	defer cancel()
+	segments, stores := s.segments.Load(), s.mirrors.stores.Load()
+	if segments == nil || stores == nil {
+		return nil, errNoSettings
+	}
+	parts, err := deeplevels.ListMergeInputs(ctx, s.mirrors.fetchUnprovenState, id.Checkpoint, id.Hash, int(s.mirrors.remoteLevel.Load()))
+	if err != nil {
+		return nil, err
+	}
+	inputs := make([]*mergeInput, len(parts))
+	var probes sync.WaitGroup
+	for index, part := range parts {
+		checkpoint := part.GetCommitCheckpoint()
+		routes := storeclient.ListBucketRoutes(*stores, uint64(segments.GetIdentity().SegmentSize.Index(checkpoint)))
+		if len(routes) == 0 {
+			probes.Wait()
+			return nil, errTooFewInputs
+		}
+		routes[0].CommitCheckpoint = checkpoint
+		routes[0].IsUnproven = true
+		inputs[index] = &mergeInput{Part: part, route: routes[0]}
+		probes.Go(func() { inputs[index].status = s.client.ProbeBucket(ctx, routes[0].Address, part.Hash) })
+	}
+	probes.Wait()
+	return inputs, checkMergeInputs(inputs)
+}
+
+// checkMergeInputs returns an error if the bucket of inputs should come from the mirrors.
+func checkMergeInputs(inputs []*mergeInput) error {
+	absentCount := 0
+	for _, input := range inputs {
+		switch {
+		case input.status == storeclient.BucketUnknown:
+			return fmt.Errorf("store %s did not answer for input %s", input.route.Address, input.Hash)
+		case input.status != storeclient.BucketComplete && input.Level > maxAwaitedInputLevel:
+			return fmt.Errorf("input %s of level %d is not loaded", input.Hash, input.Level)
+		case input.status == storeclient.BucketAbsent:
+			absentCount++
+		}
+	}
+	if 2*absentCount > len(inputs) {
+		return errTooFewInputs
+	}
+	return nil
+}
+
+// getBucketStatus answers storeclient.Client.ProbeBucket.
+func (s *server) getBucketStatus(ctx context.Context, hash chain.Hash) storeclient.BucketStatus {
+	switch {
+	case s.bucketCache.IsComplete(hash):
+		return storeclient.BucketComplete
+	case s.bucketCache.Contains(hash):
+		return storeclient.BucketLoading
+	case !s.shouldSearchSegments():
+		return storeclient.BucketAbsent
+	}
+	if _, isFound := s.reader.LocateBucket(ctx, hash); isFound {
+		return storeclient.BucketComplete
+	}
+	return storeclient.BucketAbsent
+}
