@@ -3,7 +3,9 @@ package worker
 import (
 	"context"
 	"slices"
+	"sort"
 
+	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
@@ -28,6 +30,23 @@ func (l *lease) fetchMeta(ctx context.Context, ledgers []chain.Ledger) (err erro
 	default:
 		return l.node.meta.GetMeta(ctx, ledgers[count:])
 	}
+}
+
+// fetchUpgradeCheckpoint sets Transactions in ledgers, which reach a protocol that the engine cannot execute. It also sets Meta from
+// that ledger on if it can. The engine would otherwise ask for one ledger after another, and it reports the lack of a good copy.
+func (l *lease) fetchUpgradeCheckpoint(ctx context.Context, ledgers []chain.Ledger) error {
+	if err := l.node.source.pool.GetTransactions(ctx, ledgers); err != nil {
+		return err
+	}
+	if hasSources, _ := l.node.meta.HasSources(); !hasSources || len(l.CloneSources) > 0 {
+		return nil
+	}
+	prover := l.node.engine.(*meta.Engine)
+	first := sort.Search(len(ledgers), func(index int) bool { return prover.NeedsMeta(ledgers[index:]) })
+	if upgraded := slices.Clone(ledgers[first:]); len(upgraded) > 0 && l.node.meta.GetMeta(ctx, upgraded) == nil {
+		copy(ledgers[first:], upgraded)
+	}
+	return nil
 }
 
 // fillStitchedMeta sets Meta in the leading ledgers that the stores serve, and returns their number.
@@ -55,6 +74,15 @@ func unpackInput(input []chain.Ledger) (_ []chain.Ledger, err error) {
 		}
 	}
 	return unpacked, nil
+}
+
+// dropPackedMeta frees the input of closed ledgers, which the rest of their checkpoint would keep in memory.
+func dropPackedMeta(closed []chain.Ledger) {
+	for index := range closed {
+		if ledgermeta.IsPacked(closed[index].Meta) {
+			closed[index].Meta = nil
+		}
+	}
 }
 
 // countUnpackedBytes is countBytes for the result of unpackInput.

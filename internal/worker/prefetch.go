@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/engine/meta"
@@ -26,7 +27,11 @@ const (
 )
 
 // No checkpoint is fetched ahead of one that exceeds the heap over largeCheckpointDivisor. The segment writer still holds the one before it.
-const largeCheckpointDivisor = 12
+// Above the heap over oversizedCheckpointDivisor, the next fetch also waits until the writer has released it.
+const (
+	largeCheckpointDivisor     = 12
+	oversizedCheckpointDivisor = 8
+)
 
 // prefetchedCheckpoint is the input of one checkpoint. Its results are set when done is closed.
 type prefetchedCheckpoint struct {
@@ -34,11 +39,28 @@ type prefetchedCheckpoint struct {
 	cancel context.CancelFunc
 	// admit lets the fetch proceed without a reservation, because the engine needs it next.
 	admit context.CancelFunc
-	done  chan struct{}
+	// reserved is closed once the fetch has its reservation, is admitted without one, or has failed.
+	reserved chan struct{}
+	done     chan struct{}
 
 	ledgers       []chain.Ledger
 	err           error
 	reservedBytes int64
+	// estimatedBytes is the size that its headers suggest.
+	estimatedBytes int64
+}
+
+// sizeSample is the estimated and the actual size of one checkpoint.
+type sizeSample struct{ estimatedBytes, actualBytes int64 }
+
+// correctEstimate scales estimatedBytes by the error of s, which may be nil. The fees of contract
+// calls and of surge pricing suggest hundreds of times the actual size, which would leave one fetch in flight.
+func (s *sizeSample) correctEstimate(estimatedBytes int64) int64 {
+	if s == nil || s.estimatedBytes < smallWindowBytes {
+		return estimatedBytes
+	}
+	scaledBytes := int64(float64(estimatedBytes) * float64(s.actualBytes) / float64(s.estimatedBytes))
+	return min(max(scaledBytes, s.actualBytes), estimatedBytes)
 }
 
 // prefetcher fetches anchored checkpoints concurrently and returns them in order. It belongs to one goroutine.
@@ -51,6 +73,8 @@ type prefetcher struct {
 	// takenBytes is the reservation that the last taken checkpoint keeps, because the next one does not fit beside it.
 	takenBytes int64
 	releases   sync.WaitGroup
+	// lastTaken is nil before the first checkpoint is taken. The fetches read it.
+	lastTaken atomic.Pointer[sizeSample]
 }
 
 // startPrefetcher starts to fetch the checkpoint of each anchor, up to that anchor.
@@ -64,15 +88,40 @@ func (p *prefetcher) fillWindow(size int) {
 	for len(p.window) < size && len(p.anchors) > 0 {
 		ctx, cancel := context.WithCancel(p.lease.ctx)
 		admissionContext, admit := context.WithCancel(ctx)
-		checkpoint := &prefetchedCheckpoint{anchor: p.anchors[0], cancel: cancel, admit: admit, done: make(chan struct{})}
+		checkpoint := &prefetchedCheckpoint{anchor: p.anchors[0], cancel: cancel, admit: admit}
+		checkpoint.reserved, checkpoint.done = make(chan struct{}), make(chan struct{})
+		var previousReserved <-chan struct{}
+		if len(p.window) > 0 {
+			previousReserved = p.window[len(p.window)-1].reserved
+		}
 		p.anchors, p.window = p.anchors[1:], append(p.window, checkpoint)
 		go func() {
 			defer close(checkpoint.done)
+			markReserved := sync.OnceFunc(func() { close(checkpoint.reserved) })
+			defer markReserved()
 			checkpoint.ledgers, checkpoint.err = p.lease.fetchInput(ctx, checkpoint.anchor, func(sizeBytes int64) {
-				checkpoint.reservedBytes = p.budget.reserveBytes(admissionContext, sizeBytes)
+				checkpoint.estimatedBytes = sizeBytes
+				checkpoint.reservedBytes = p.reserveInOrder(admissionContext, previousReserved, p.lastTaken.Load().correctEstimate(sizeBytes))
+				markReserved()
 			})
 		}()
 	}
+}
+
+// reserveInOrder returns the amount to release. If two checkpoints of sizeBytes exceed the budget, it first waits for
+// previousReserved, which may be nil. A later one would otherwise take the budget of the one that is admitted without it.
+func (p *prefetcher) reserveInOrder(admissionContext context.Context, previousReserved <-chan struct{}, sizeBytes int64) int64 {
+	if previousReserved != nil && 2*sizeBytes > p.budget.capacityBytes {
+		select {
+		case <-previousReserved:
+		case <-admissionContext.Done():
+		}
+	}
+	reservedBytes := p.budget.reserveBytes(admissionContext, sizeBytes)
+	if cappedBytes := min(sizeBytes, p.budget.capacityBytes); reservedBytes == 0 && p.budget.tryReserveBytes(cappedBytes) {
+		return cappedBytes
+	}
+	return reservedBytes
 }
 
 // takeCheckpoint returns the next checkpoint, which must start at or below
@@ -86,6 +135,7 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 	<-next.done
 	p.window[0], p.window = nil, p.window[1:]
 	next.cancel()
+	p.lastTaken.Store(&sizeSample{next.estimatedBytes, countBytes(next.ledgers)})
 	if next.err == nil && countBytes(next.ledgers) > p.lease.worker.memory.heapBytes/largeCheckpointDivisor {
 		p.takenBytes = next.reservedBytes
 		return next.ledgers, nil
@@ -103,6 +153,12 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 		p.window[0].admit()
 	}
 	return next.ledgers, nil
+}
+
+// isLastOversized reports whether the last taken checkpoint must have left the segment writer before the next is fetched.
+func (p *prefetcher) isLastOversized() bool {
+	last := p.lastTaken.Load()
+	return last != nil && last.actualBytes > p.lease.worker.memory.heapBytes/oversizedCheckpointDivisor
 }
 
 func (p *prefetcher) releaseTakenBytes() {
@@ -159,6 +215,8 @@ func (l *lease) fetchInput(ctx context.Context, anchor chain.Anchor, reserve fun
 	sizeBytes, fillFromMirrors := estimateInputBytes(ledgers), l.node.source.pool.GetTransactions
 	if needsMeta {
 		fillFromMirrors = l.fetchMeta
+	} else if isProver && prover.NeedsMeta(ledgers[len(ledgers)-1:]) {
+		fillFromMirrors = l.fetchUpgradeCheckpoint
 	}
 	if needsMeta || len(l.CloneSources) > 0 {
 		sizeBytes *= metaSizeFactor

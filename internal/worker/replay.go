@@ -93,6 +93,7 @@ func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequenc
 		if err := r.advanceSession([][]chain.Ledger{input[:count]}, horizon, tip, sink); err != nil {
 			return err
 		}
+		dropPackedMeta(input[:count])
 		input = input[count:]
 	}
 	return nil
@@ -236,6 +237,10 @@ func (l *lease) replaySegment(r *replayer, input *prefetcher, sink *segmentSink)
 	aligned, reservedBytes := segmentSize.Range(segmentSize.Index(r.ledger+1)), int64(0)
 	defer func() { budget.releaseBytes(reservedBytes) }()
 	for end := l.getEnd(r.ledger); r.ledger < min(end, aligned.Last); end = l.getEnd(r.ledger) {
+		if input.isLastOversized() {
+			l.setStage(stageOutput)
+			sink.unwrittenBatches.Wait()
+		}
 		l.setStage(stageInput)
 		ledgers, err := input.takeCheckpoint(end)
 		if err != nil {

@@ -67,6 +67,8 @@ func (c *changeSet) begin(ledger chain.Sequence, version uint32) {
 	}
 	clear(c.indexes)
 	clear(c.entries)
+	clear(c.hotChanges)
+	clear(c.batch)
 	c.ledger, c.version = ledger, version
 	c.entries, c.values, c.hotChanges = c.entries[:0], c.values[:0], c.hotChanges[:0]
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,9 @@ import (
 
 const (
 	// maxFetches bounds the fetches that wait in the pool, since a lake may have one object for each ledger.
-	maxFetches = 256
+	maxFetches = 512
+	// defaultMaxConcurrency gives 5,000 ledgers a second from such a lake at 50 ms, about what one core proves of empty ones.
+	defaultMaxConcurrency = 256
 	// originCount is the number of recent ledgers whose origin is kept for blame. It exceeds a worker's prefetch window.
 	originCount = 1 << 15
 )
@@ -51,7 +54,9 @@ type Source struct {
 	pool       *mirror.Pool
 	members    atomic.Pointer[memberSet]
 	fetches    *semaphore.Weighted
-	cache      batchCache
+	// decoders keeps the objects that wait for a core compressed.
+	decoders *semaphore.Weighted
+	cache    batchCache
 
 	mutex sync.Mutex
 	// origins holds the origin of each recent ledger, at its sequence modulo originCount.
@@ -75,7 +80,8 @@ func NewSource(passphrase string) *Source {
 	pool, _ := mirror.NewPool(mirror.Config{}) // An empty configuration is valid.
 	s := &Source{
 		passphrase: passphrase, pool: pool, fetches: semaphore.NewWeighted(maxFetches),
-		origins: map[chain.Sequence]ledgerOrigin{}, downloads: map[chain.Range]chan struct{}{},
+		decoders: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		origins:  map[chain.Sequence]ledgerOrigin{}, downloads: map[chain.Range]chan struct{}{},
 	}
 	s.members.Store(&memberSet{})
 	return s
@@ -108,6 +114,9 @@ func (s *Source) Configure(settings Settings) error {
 		if members[name] == nil {
 			members[name] = added
 		}
+	}
+	for index := range configs {
+		configs[index].MaxConcurrency = cmp.Or(configs[index].MaxConcurrency, defaultMaxConcurrency)
 	}
 	if err := s.pool.Configure(mirror.Config{Mirrors: configs, TransientTimeout: settings.TransientTimeout, OnRejection: settings.OnRejection}); err != nil {
 		return err
@@ -304,7 +313,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		},
 		Verify: func(name, path string, content io.Reader) error {
 			served = members[name]
-			decoded, err := readBatch(ctx, content, served.getBatchSize(), r.ledgers)
+			decoded, err := s.readBatch(ctx, content, served.getBatchSize(), r.ledgers)
 			if err != nil {
 				return err
 			}

@@ -13,10 +13,11 @@ import (
 )
 
 // readBatch reads the batch with the first of ledgers, which are anchored. It ends before a later ledger that this build cannot read.
-func readBatch(ctx context.Context, content io.Reader, batchSize uint32, ledgers []chain.Ledger) (sep54.Batch, error) {
+func (s *Source) readBatch(ctx context.Context, content io.Reader, batchSize uint32, ledgers []chain.Ledger) (sep54.Batch, error) {
 	first, last := ledgers[0].Sequence, ledgers[len(ledgers)-1].Sequence
 	decoded, err := sep54.ReadBatch(ctx, content, sep54.ReadOptions{
 		LedgerCount: int(batchSize), First: first, Compact: func(record []byte) []byte { return compactRecord(ctx, record) },
+		Decoders: s.decoders,
 	})
 	if ctx.Err() != nil && err != nil {
 		return decoded, mirror.NewLocalError(context.Cause(ctx))

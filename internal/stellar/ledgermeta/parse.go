@@ -36,6 +36,12 @@ func (l *Ledger) Parse(meta []byte) error {
 
 // ParseValid is Parse for meta that is known to be well-formed, such as canonical meta. It may panic otherwise.
 func (l *Ledger) ParseValid(meta []byte) error {
+	// An element beyond the next length would keep its whole meta in memory.
+	clear(l.Transactions)
+	clear(l.Upgrades)
+	clear(l.EvictedKeys)
+	clear(l.changes)
+	clear(l.operations)
 	*l = Ledger{
 		Transactions: l.Transactions[:0], Upgrades: l.Upgrades[:0], EvictedKeys: l.EvictedKeys[:0],
 		sizeBytes: len(meta), changes: l.changes[:0], operations: l.operations[:0], keys: l.keys[:0],

@@ -1,7 +1,6 @@
 package sep54
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"golang.org/x/sync/semaphore"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -30,7 +30,7 @@ var (
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(128<<20))
 		return decoder
 	}}
-	inputs = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, peekBytes) }}
+	inputs = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
 
 // ReadOptions configures ReadBatch.
@@ -41,6 +41,9 @@ type ReadOptions struct {
 	First chain.Sequence
 	// Compact, unless it is nil, may replace each record by a smaller one.
 	Compact func(record []byte) []byte
+	// Decoders, unless it is nil, bounds the objects that are decompressed and compacted at once. It applies
+	// to those that have arrived whole, so that no stalled transfer holds it.
+	Decoders *semaphore.Weighted
 }
 
 // ElementError reports the first element of a batch that cannot be parsed.
@@ -70,20 +73,24 @@ func SplitBatch(data []byte) (Batch, error) {
 }
 
 // ReadBatch reads a batch, compressed or not, one ledger at a time. With an *ElementError it returns the ledgers before that one.
-// ctx bounds only the wait for archive.LargeInputSlot.
+// ctx bounds only the waits for archive.LargeInputSlot and options.Decoders.
 func ReadBatch(ctx context.Context, content io.Reader, options ReadOptions) (Batch, error) {
-	input := inputs.Get().(*bufio.Reader)
+	input := inputs.Get().(*bytes.Buffer)
 	defer inputs.Put(input)
-	defer input.Reset(nil)
-	input.Reset(content)
-	start, err := input.Peek(peekBytes)
-	isWhole := errors.Is(err, io.EOF)
-	if err != nil && !isWhole {
+	input.Reset()
+	if _, err := input.ReadFrom(io.LimitReader(content, peekBytes)); err != nil {
 		return Batch{}, err
 	}
+	start := input.Bytes()
+	isWhole := len(start) < peekBytes
 	reader := &batchReader{source: input, options: options, nextBufferBytes: len(start) + 1}
-	if isWhole {
-		reader.source = bytes.NewReader(start)
+	if !isWhole {
+		reader.source = io.MultiReader(input, content)
+	} else if options.Decoders != nil {
+		if options.Decoders.Acquire(ctx, 1) != nil {
+			return Batch{}, context.Cause(ctx)
+		}
+		defer options.Decoders.Release(1)
 	}
 	if !IsCompressed(start) {
 		return reader.readBatch(ctx)
@@ -94,7 +101,7 @@ func ReadBatch(ctx context.Context, content io.Reader, options ReadOptions) (Bat
 		return (&batchReader{buffer: data, options: options}).readBatch(ctx)
 	}
 	defer func() { _ = decoder.Reset(nil) }()
-	// The decoder would decompress a *bytes.Reader at once.
+	// The decoder would decompress a *bytes.Buffer at once.
 	if err := decoder.Reset(struct{ io.Reader }{reader.source}); err != nil {
 		return Batch{}, fmt.Errorf("decompress the batch: %w", err)
 	}

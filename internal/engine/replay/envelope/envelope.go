@@ -13,6 +13,9 @@ import (
 	"ledgersync/internal/stellar/xdrcursor"
 )
 
+// maxIdleOperations is the capacity of Transaction.Operations that is kept for a shorter transaction.
+const maxIdleOperations = 8
+
 // Limits of the XDR definitions.
 const (
 	maxOperations     = 100
@@ -133,7 +136,12 @@ func (t *Transaction) parseInner(r *reader, networkID *chain.Hash) {
 	t.Sequence = r.readInt64()
 	t.Preconditions.parse(r, isV0)
 	skipMemo(r)
-	for range r.readLength(maxOperations) {
+	operationCount := r.readLength(maxOperations)
+	// Each reused Transaction would otherwise come to hold the array of the longest one.
+	if cap(t.Operations) < operationCount || cap(t.Operations) > max(2*operationCount, maxIdleOperations) {
+		t.Operations = make([]Operation, 0, operationCount)
+	}
+	for range operationCount {
 		t.Operations = append(t.Operations, Operation{})
 		t.Operations[len(t.Operations)-1].parse(r, t.Source)
 	}
