@@ -15,7 +15,9 @@ discarded the readable ledgers of its checkpoint. A follower retried it forever.
 | The timeout of `getLedgers` doubles, up to 40 s, while a single ledger times out | With 5 s, an endpoint that first encodes 680 MB was retried forever |
 | `fetchInput` repeats its fetch for the ledgers before an unreadable one | Partial results from each kind of source need a contract in each |
 
-A record mark above the limit in an archive file is still a bad copy: nearly every damaged mark states such a size.
+Nearly every damaged record mark in an archive file states a size above the limit. So such a record is skipped, and counts as too large only if the file has all of it and it starts with the next ledger.
+An XDR error does not name its union, so an unknown discriminant of 1 to 8 counts as a newer version, and any other as damage. A wrong guess changes only the message, since the other sources are asked either way.
+The pool now has the rule for unreadable copies, which lakes had alone.
 
 ## Tests
 

@@ -47,14 +47,29 @@ A second reader found four more paths, each now with a test:
 
 A catch-up from the endpoint downloads each ledger's meta up to three times: for the walk, the headers and the transactions.
 
-## What remains of the design
+## Second pass
 
-- The leader starts the clone monitor only when it seems needed, and a lease gets the clone sources that were known at its start. That is why the scheduler still has `CloneInput`, `isOutdated` and
-  `IsProvisional`, and the leader `awaitsCloneSources`. Send the sources and their digests in the worker's settings, and let the worker read the manifests; then all four can go.
-- Below `--content-digest`, meta from a lake or the endpoint is refused if it contradicts the running digests that a clone source has given. Two cases can still halt as `other_digest` if the metas differ.
-  If no source has answered since the leader started, no such digests exist, and a refusal would stop every clone whose source is gone. And a checkpoint that is executed in part gets its other meta inside the engine, after that check.
-- A follower still has its own catch-up and `waitForPublication`, and chunks do not replay its range, hence `followerNext` and `isNetworkBehind`.
-- A clone is still a separate kind of lease with its own planner, and not a fast path inside a replay lease.
-- Buckets, results and pending merges do not go through `readSources`. A chunk whose meta sources are down asks the stores only after their timeout.
-- The cap on the endpoint is for each worker, not for the cluster.
-- One HTTP client for all sources, and a failover that races the running transfer, are not begun.
+| Fault | Change | Test |
+|---|---|---|
+| An endpoint whose first byte took over 6 s was given up | A read of history has the long stall timeout, 60 s, and a lease awaits the first answer of an optional source. A probe still gives up after 6 s, so a hung endpoint delays a halt by a minute and not by `transient_timeout` | `TestHistoryIsReadFromAnEndpointWithALateFirstByte`, `TestSourcesAreAskedInOrderUntilOneHasACopy` |
+| Beside any source that answered after 6 s, the sync never advanced if a worker was idle. Each lease got a copy, and was cancelled for it when its own answer arrived | Only a lease that is further ahead displaces another | `late-mirror.json`. With 600 ledgers it had no progress in 90 s, and now syncs in 38 s (virtual time) |
+| `other_digest`, since no source had given digests | While a source has not answered, the network's meta is refused up to the digest. The halt then names that source, and ends by itself. A source's definite answer lifts the refusal, and a lake is still used, since the operator has configured it as a source of meta | `TestNetworkMetaIsNotUsedBelowTheContentDigestUntilACloneSourceHasAnswered` |
+| `other_digest`, since the engine fetched meta after the input was checked | Such ledgers are withheld until their digest, as stitched ones are | `TestMetaThatTheEngineFetchesMustMatchTheDigestsOfACloneSource` |
+
+A timeout that adapts to the endpoint's latency was rejected by reading: the follower's quick requests for new ledgers would reset it.
+
+The scheduler no longer knows what a lease was told about clone sources. The leader calls `RetryBlocks` when any source changes, and no lease or round that began earlier confirms a block. A new mirror thus also
+ends a halt until it has been tried. The table of `TestFailureWithOutdatedCloneInputIsRetriedOnce` moved to `TestOnlyInputThatCanPassTheNextLedgerCountsAsAChangeOfSources`. One case changed: a source that reaches
+the follower's aligned range but not the failed checkpoint now costs one retry.
+
+## What remains of the design, and why
+
+| Remainder | What was considered, by reading |
+|---|---|
+| The leader polls clone sources only when they seem needed, hence `awaitsCloneSources` | Every lease could have every source. If they are required, a source that was shut down after the clone delays each halt by `transient_timeout` and is named in it. If they are optional, one 503 makes `sync` exit with "needs a meta source" |
+| `followerNext` | A follower walks down from the tip, so it fails far above the last ledger that can be anchored. Deciding the boundary at the failure needs the same test of who owns the range, and is stale once the tip moves |
+| `isNetworkBehind` | Without it, a follower beside a dead endpoint counts as stalled, and every worker loads a snapshot to copy it |
+| A follower has its own catch-up and `waitForPublication` | Otherwise it fails, and reloads, every 5 s until a mirror publishes |
+| A clone is its own kind of lease | It runs three to a core, in the order of its largest buckets, and needs no snapshot. As a path inside a chunk it would lose that order, which sets its time |
+| The leader of a new node may lack an identity | It must report why the passphrase is unknown, accept `mirror add`, and hear the stores that have found segments. A stage before the leader would need its own status, sessions and settings |
+| Buckets, results and pending merges do not go through `readSources`, and the cap on the endpoint is for each worker | Not attempted |

@@ -58,8 +58,6 @@ A model that had not written the rounds found these by reading, and confirmed ea
 | A healthy worker's walk ends and uncovers another's failure | It was taken for the reporter, and its passed probe confirmed the halt | Only the walk that failed at that file is its reporter |
 | Two followers wait for one file and fail in turn | Each failure was dropped because the other had just started, so no halt came. The script of this case had passed on a false request for a meta source | The other follower must be ahead |
 
-A mirror whose answers are random for each request can still fail one worker three times beside a success. No finite number of rounds excludes that, and the message states only what was observed.
-
 ## Wrong guesses
 
 - The first version reported any definite failure of the round. The random test then showed a halt that named the header file which only a faulty worker lacked, while the transactions were missing. A round now reports the probes that got furthest.
@@ -84,3 +82,10 @@ The scheduler did not get shorter. It lost two files and two of its maps, but ro
 `one_worker_rules_out_snapshots.py` later showed its bug in two of eleven runs. A flag kept a suspect without leases, and the end of any round cleared it. A worker with
 several slots was the suspect of several rounds, so each end let it fail more leases, whose rounds delayed each other and counted as one. The flag is now computed from the open rounds.
 The worker failed 42 to 92 leases in six runs before, and 16 to 19 in twelve after (measured).
+
+## A mirror that fails at random
+
+One round fails a given worker beside a success with a probability of up to 1/4, whatever the mirror's rate of failure, so three rounds in a row were common. More rounds would take minutes of backoff.
+Repeating only the failed read changes nothing, since a worse mirror restores the 1/4. So the two rounds after the first repeat every probe six times, and count only if the suspect fails all and another
+worker none: at most once in 4,096 rounds each (computed). Other rounds no longer count beyond the first, which replaced the rule about overlapping rounds.
+A named worker costs twelve reads of one part by two others every 30 s. `TestMirrorThatFailsAtRandomGetsNoWorkerNamed` fails with one read.

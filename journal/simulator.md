@@ -40,11 +40,11 @@ The profile is flat. The largest items are the query port (9%), TLS handshakes (
 After the fix for `lost-member`, seeds 1 to 170 passed all 2,380 runs of 14 kinds, and seeds 171 to 250 passed 1,198 of 1,200 runs of 15. One failure was `worker-172`. The other was the harness, which
 refused to remove a store that had received a vote just after its death. The run of 100,000 was not made.
 
-Open: `late-stores` delays each store by 1 s, so a round trip between two voters takes 4 s. The watermark then stands until the delay ends (91 s in 3 of 3 runs), so that file has no bound on the lag.
+`late-stores` delays each store by 1 s, so a round trip between two voters takes 4 s. The watermark stood until the delay ended (91 s in 3 of 3 runs); [slow links](slow-links.md) has the cause.
 
 Seed 117 of the real campaign had two causes. Its worker's fault missed the `commit` stage in 1 of 5 simulated runs, because the hold of that stage also delays status. The harness now finds
 the worker from the segment's range, and 20 of 20 runs passed, as did one with real processes. The second cause was a delay of 1 s between the stores and the leader, which `late-coordinators` tests.
-The watermark lags by 9 s there, but some queries still fail until the delay ends.
+The watermark lags by 9 s there, and status failed until the delay ended, which that file explains too.
 
 ## Can it fail?
 

@@ -44,9 +44,16 @@ Two mirrors gave 786 to 967 (882) and 738 to 1,004 (846). Two earlier, shorter s
 
 At first a mirror that could supply pieces raced only if it was demoted. A test then failed in 3% of its runs: a mirror that had recovered waited 8 s for a piece. Now every mirror that has supplied none may race.
 
+## Pauses
+
+A `Retry-After` of over 5 s failed the resumption, and one of over 10 s a piece, so the bucket started again. Both now wait, up to `transient_timeout`. The wait counts as slow and not as stalled, so a race relieves it if
+another mirror has the file. The first test of pieces still fetched 3 MiB too much: the only supplier was demoted by its 429s, and raced itself.
+
 ## What a race does not cover
 
 - A mirror that is not demoted, and whose bad copy has the right size, supplies pieces of the primary. The failed hash then restarts the bucket, whole, and that mirror serves no more pieces.
+  This stays. Only the whole bucket has a hash, so no piece can be checked, and the consumer must start again in any case. To keep the good pieces, every bucket would have to be written to disk a second time.
+  The cost is one download for each bad mirror and process, and no wrong data.
 - A rival of a transactions or results file is checked only by its gzip checksum, and one of meta by its length. A well-formed wrong copy restarts that file once, and its mirror's answer is then definite.
 
 ## Tests

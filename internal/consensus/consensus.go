@@ -25,7 +25,8 @@ const (
 	electionTicks  = 5 * heartbeatTicks
 	tickInterval   = protocol.HeartbeatInterval / heartbeatTicks
 
-	// FailureTimeout is the silence after which a member counts as failed, and electionTicks ticks. It grows with the round trip to that member.
+	// FailureTimeout is the silence after which a member counts as failed. It is electionTicks ticks,
+	// and grows with the round trip to that member.
 	FailureTimeout = protocol.FailureTimeout
 	// maxFailureTimeout limits that growth.
 	maxFailureTimeout = 8 * FailureTimeout

@@ -50,8 +50,8 @@ func (l *lease) contradictsDigests(ledgers []chain.Ledger) bool {
 
 // awaitsDigests reports whether ledger needs meta that only the network has besides the clone sources, and that nothing can check yet.
 func (l *lease) awaitsDigests(ledger *chain.Ledger) bool {
-	first := ledger.Sequence.CheckpointRange().First
-	return l.CloneDigests.IsPending && first <= l.CloneDigests.Last && ledger.Sequence > l.node.getStitchedLedger() && l.needsClonedMeta(ledger)
+	isCovered := ledger.Sequence.CheckpointRange().First <= l.CloneDigests.Last
+	return l.CloneDigests.IsPending && isCovered && ledger.Sequence > l.node.getStitchedLedger() && l.needsClonedMeta(ledger)
 }
 
 // outputCheck is the state of confirmEngineMeta within one checkpoint.
@@ -99,7 +99,8 @@ func (r *replayer) confirmEngineMeta(batch *chain.Batch, hasEngineMeta bool) err
 		source.state.inputFailureTime.Store(source.state.rejectionTime.Load())
 	}
 	return newClonedMetaError(first, protocol.MirrorAnswer{
-		URL: "the meta sources", Kind: protocol.AnswerInvalid, Reason: "their meta does not give --content-digest, so a clone source must supply it",
+		URL: "the meta sources", Kind: protocol.AnswerInvalid,
+		Reason: "their meta does not give --content-digest, so a clone source must supply it",
 	})
 }
 

@@ -60,7 +60,8 @@ func TestResumptionAndOtherRequestsShareRetryAfter(t *testing.T) {
 	}
 }
 
-// The mirror that has the bucket breaks off at its middle, and asks for a pause twice. A second one, without the file, makes it send pieces.
+// The mirror that has the bucket breaks off at its middle, and asks for a pause twice.
+// A second one, without the file, makes it send pieces.
 func TestLongRetryAfterDoesNotRestartABucket(t *testing.T) {
 	const pause = time.Minute
 	bucket := newTestBucket(t, 8<<20)

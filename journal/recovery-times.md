@@ -1,0 +1,27 @@
+# Chunks that waited, and live ledgers that came late
+
+Two observations on unfamiliar chains had no known cause. The times here are virtual: 6,000 ledgers at 60 ms, 9 workers, 4 stores, 3 coordinators and `remote_level` 5, one run each.
+
+## Chunks were reassigned after 12 s
+
+Every worker is busy during a sync, so the range of a lost lease runs beside another chunk. The list of those ranges was in the leader's memory. If the leader died with the workers, its successor saw only waiting
+ranges, and left them until a worker was idle. A leader that adopts chunks now treats every waiting range as lost. An entry of that list also gave out only its first run.
+
+| The leader, a store and three workers | Before | After |
+|---|---|---|
+| Are killed | 14.3 s | 1.7 s |
+| Are cut off | 24.9 s | 5.0 s |
+
+Both now equal the time to the first status of the new leader's schedule. It waits 1.5 s for running workers to restate their leases.
+
+## A live ledger was durable after 17 s
+
+The two commits of the watermark are not the cause: a ledger is durable when its upload ends, which needs neither. The original run was not available, so these are the paths that were found.
+
+| Path | State |
+|---|---|
+| A sync has one follower, which starts without the deep levels. At their next change it stopped and loaded a whole snapshot. With `remote_level` 5 that comes every few hundred ledgers (by reading, and in a test of the scheduler) | A whole follower now starts 128 ledgers before the change. A change within the time of its load still stops the first |
+| The only follower's worker dies | Its successor starts after the failover, and replays the aligned range: 2.9 s above |
+| It and a store are cut off | 12 s. The new follower's load waits 5 s, because the other stores first ask the silent one for each deep bucket |
+
+So the goal of 1 s holds only without faults. A second follower throughout a sync would close the last two, at the cost of one whole snapshot.
