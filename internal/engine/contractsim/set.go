@@ -115,13 +115,9 @@ func (s Stages) sortForApply(setHash *chain.Hash) (calls []*Call) {
 // encodeSet returns the TransactionHistoryEntry of the open ledger, or nil if it has no transactions, and its set with that set's hash.
 func (c *Closer) encodeSet(proposal *Proposal) (record, set []byte, hash chain.Hash) {
 	sequence := chain.Sequence(c.header.LedgerSeq)
-	slices.SortFunc(proposal.Transactions, func(a, b *replay.Transaction) int { return bytes.Compare(a.FullHash[:], b.FullHash[:]) })
-	classic := make([][]byte, len(proposal.Transactions))
-	for index, transaction := range proposal.Transactions {
-		classic[index] = transaction.Envelope
-	}
+	classic := replay.AppendSortedEnvelopes(make([][]byte, 0, len(proposal.Transactions)), proposal.Transactions)
 	if c.getVersion() < ProtocolContracts {
-		record, hash = archive.EncodeLegacyRecord(sequence, c.lastHash, classic)
+		record, hash = archive.EncodeSortedLegacyRecord(sequence, c.lastHash, classic)
 		return record, appendEnvelopes(slices.Clone(c.lastHash[:]), classic), hash
 	}
 	const setVersion, phaseCount = 1, 2

@@ -1,9 +1,11 @@
 package replay
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/apply"
@@ -27,6 +29,15 @@ func ParseTransaction(networkID chain.Hash, envelope []byte) (*Transaction, erro
 		return nil, fmt.Errorf("transaction envelope has %d trailing bytes", len(envelope)-len(tx.Envelope))
 	}
 	return tx, nil
+}
+
+// AppendSortedEnvelopes sorts transactions into the order of a set, and appends their envelopes.
+func AppendSortedEnvelopes(envelopes [][]byte, transactions []*Transaction) [][]byte {
+	slices.SortFunc(transactions, func(a, b *Transaction) int { return bytes.Compare(a.FullHash[:], b.FullHash[:]) })
+	for _, tx := range transactions {
+		envelopes = append(envelopes, tx.Envelope)
+	}
+	return envelopes
 }
 
 // Proposal is the content of a new ledger.
@@ -84,10 +95,8 @@ func (p *Producer) CloseLedger(ctx context.Context, proposal Proposal) (chain.Le
 		return chain.Ledger{}, nil, fmt.Errorf("proposal has %d upgrades, expected at most %d", len(proposal.Upgrades), maxUpgrades)
 	}
 	p.transactions, p.envelopes = append(p.transactions[:0], proposal.Transactions...), p.envelopes[:0]
-	for _, tx := range p.transactions {
-		p.envelopes = append(p.envelopes, tx.Envelope)
-	}
-	record, setHash := archive.EncodeLegacyRecord(p.closer.previous.sequence+1, p.closer.lastHash, p.envelopes)
+	p.envelopes = AppendSortedEnvelopes(p.envelopes, p.transactions)
+	record, setHash := archive.EncodeSortedLegacyRecord(p.closer.previous.sequence+1, p.closer.lastHash, p.envelopes)
 	value := newConsensusValue(setHash, proposal.CloseTime, proposal.Upgrades)
 	ledger, err := p.closer.closeLedger(ledgerInput{value: value, record: record, transactions: p.transactions}, p.verifier)
 	if err != nil {

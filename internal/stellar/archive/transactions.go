@@ -29,24 +29,35 @@ const (
 // before protocol 20 and its set hash. envelopes may be in any order. The
 // record is nil if there are none.
 func EncodeLegacyRecord(sequence chain.Sequence, previousLedgerHash chain.Hash, envelopes [][]byte) ([]byte, chain.Hash) {
-	if len(envelopes) == 0 {
-		return nil, ComputeLegacySetHash(previousLedgerHash)
-	}
 	type hashedEnvelope struct {
 		hash chain.Hash
 		data []byte
 	}
 	sorted := make([]hashedEnvelope, len(envelopes))
-	size := envelopesOffset + len(emptyExtension)
 	for index, envelope := range envelopes {
 		sorted[index] = hashedEnvelope{sha256.Sum256(envelope), envelope}
-		size += len(envelope)
 	}
 	slices.SortFunc(sorted, func(left, right hashedEnvelope) int { return compareHashes(left.hash, right.hash) })
+	ordered := make([][]byte, len(sorted))
+	for index := range sorted {
+		ordered[index] = sorted[index].data
+	}
+	return EncodeSortedLegacyRecord(sequence, previousLedgerHash, ordered)
+}
+
+// EncodeSortedLegacyRecord is EncodeLegacyRecord for envelopes that are in the order of their SHA-256.
+func EncodeSortedLegacyRecord(sequence chain.Sequence, previousLedgerHash chain.Hash, envelopes [][]byte) ([]byte, chain.Hash) {
+	if len(envelopes) == 0 {
+		return nil, ComputeLegacySetHash(previousLedgerHash)
+	}
+	size := envelopesOffset + len(emptyExtension)
+	for _, envelope := range envelopes {
+		size += len(envelope)
+	}
 	record := binary.BigEndian.AppendUint32(make([]byte, 0, size), uint32(sequence))
 	record = binary.BigEndian.AppendUint32(append(record, previousLedgerHash[:]...), uint32(len(envelopes)))
-	for index := range sorted {
-		record = append(record, sorted[index].data...)
+	for _, envelope := range envelopes {
+		record = append(record, envelope...)
 	}
 	return append(record, emptyExtension...), ComputeLegacySetHash(previousLedgerHash, record[envelopesOffset:])
 }
