@@ -28,13 +28,6 @@ var PublicUpgrades = []Upgrade{
 	{0.43, 10}, {0.506, 11}, {0.55, 12}, {0.63, 13}, {0.682, 15}, {0.73, 16}, {0.75, 17}, {0.794, 18}, {0.86, 19},
 }
 
-// MainnetUpgrades has the public network's protocols up to 30 at roughly their share of its first 66M ledgers.
-var MainnetUpgrades = []Upgrade{
-	{0, 1}, {0.073, 2}, {0.124, 3}, {0.138, 4}, {0.16, 5}, {0.167, 6}, {0.171, 7}, {0.178, 8}, {0.233, 9},
-	{0.313, 10}, {0.368, 11}, {0.4, 12}, {0.458, 13}, {0.496, 15}, {0.531, 16}, {0.545, 17}, {0.577, 18}, {0.625, 19},
-	{0.765, 20}, {0.79, 21}, {0.829, 22}, {0.89, 23}, {0.901, 24}, {0.923, 25}, {0.946, 26}, {0.96, 27}, {0.975, 28}, {0.985, 29}, {0.993, 30},
-}
-
 // UnmarshalJSON implements json.Unmarshaler. It rejects any length but two.
 func (u *Upgrade) UnmarshalJSON(data []byte) error {
 	if json.Unmarshal(data, (*LoadPoint)(u)) != nil {
