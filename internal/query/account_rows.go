@@ -23,11 +23,22 @@ func (h *Handler) readActivity(ctx context.Context, scope statement.Scope, seque
 	if err != nil {
 		return nil, err
 	}
-	ledger, transactions, err := h.readTransactions(ctx, sequence)
+	if scope.IssuedAssetName != nil { // An event may name the asset without its issuer.
+		ledger, transactions, err := h.readTransactions(ctx, sequence)
+		if err != nil {
+			return nil, err
+		}
+		return statement.ExtractActivity(scope, sequence, ledger.CloseTime, transactions, networkID)
+	}
+	excerpt, err := h.readExcerpt(ctx, sequence, ledgerview.Selection{Account: &scope.Account, MetaScope: ledgerview.MetaOfAll})
 	if err != nil {
 		return nil, err
 	}
-	return statement.ExtractActivity(scope, sequence, ledger.CloseTime, transactions, networkID)
+	transactions := make([]ledgerview.Transaction, len(excerpt.Transactions))
+	for i := range transactions {
+		transactions[i] = excerpt.Transactions[i].Transaction
+	}
+	return statement.ExtractActivity(scope, sequence, excerpt.CloseTime, transactions, networkID)
 }
 
 func (h *Handler) newSparseReconciler(ctx context.Context, account [32]byte) *statement.Reconciler {

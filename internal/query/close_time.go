@@ -7,6 +7,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 )
 
 // versionWithMillisecondCloseTimes is the first protocol in which two ledgers can close within one second (CAP-88).
@@ -14,7 +15,7 @@ const versionWithMillisecondCloseTimes = 30
 
 // readCloseTimes returns the exact close time of a ledger, and the earliest at which the next can close.
 func (h *Handler) readCloseTimes(ctx context.Context, sequence chain.Sequence) (closeTime, minNextCloseTime time.Time, err error) {
-	ledger, err := h.readLedger(ctx, sequence)
+	ledger, err := h.readExcerpt(ctx, sequence, ledgerview.Selection{})
 	var entry xdr.LedgerHeaderHistoryEntry
 	if err == nil {
 		err = entry.UnmarshalBinary(ledger.Header)

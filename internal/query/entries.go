@@ -34,20 +34,29 @@ func newEntryCountError() error {
 	return newTooLargeError("the accounts have had more than %d trust lines; request fewer accounts at once", maxEntriesPerRequest)
 }
 
-// readFinalEntries is ledgerview.GetFinalEntries for a stored ledger.
-func (h *Handler) readFinalEntries(ctx context.Context, sequence chain.Sequence, matches func(ledgerKey []byte) bool) (map[string][]byte, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
+// readFinalEntry returns a copy of the entry with ledgerKey after a ledger, if that changed it. It is nil after a removal.
+func (h *Handler) readFinalEntry(ctx context.Context, sequence chain.Sequence, ledgerKey []byte) (entry []byte, isChanged bool, _ error) {
+	if err := cmp.Or(ctx.Err(), reserveMemory(ctx, 0)); err != nil {
+		return nil, false, err
 	}
-	ledger, err := h.readLedger(ctx, sequence)
+	if owner, _ := ledgerview.GetOwner(ledgerKey); ledgerview.IsBalanceKey(ledgerKey) { // Only the owner's transactions are decoded.
+		selection := reader.BalanceSelection{Ledger: sequence, Keys: []index.Key{index.NewEntryKey(ledgerKey)}, Owners: [][32]byte{owner}}
+		versions, err := h.backend.ReadBalances(ctx, []reader.BalanceSelection{selection})
+		if i := slices.IndexFunc(versions, func(version entryVersion) bool { return bytes.Equal(version.Key, ledgerKey) }); i >= 0 {
+			return versions[i].Entry, true, err
+		}
+		return nil, false, err
+	}
+	ledger, err := h.backend.ReadLedger(ctx, sequence)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	entries, err := ledgerview.GetFinalEntries(ledger.Meta, matches)
+	entries, err := ledgerview.GetFinalEntries(ledger.Meta, func(candidate []byte) bool { return bytes.Equal(candidate, ledgerKey) })
 	if err != nil {
-		return nil, fmt.Errorf("ledger %d: %w", sequence, err)
+		return nil, false, fmt.Errorf("ledger %d: %w", sequence, err)
 	}
-	return entries, nil
+	entry, isChanged = entries[string(ledgerKey)]
+	return bytes.Clone(entry), isChanged, nil
 }
 
 // findEntry returns the LedgerEntry with ledgerKey after ledger asOf, or nil if there is none.
@@ -64,9 +73,8 @@ func (h *Handler) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.
 		if err != nil {
 			return entryVersion{}, err
 		}
-		entries, err := h.readFinalEntries(ctx, sequence, func(candidate []byte) bool { return bytes.Equal(candidate, ledgerKey) })
-		if entry, isChanged := entries[string(ledgerKey)]; isChanged || err != nil {
-			return entryVersion{Key: ledgerKey, Entry: bytes.Clone(entry), Ledger: sequence}, err
+		if entry, isChanged, err := h.readFinalEntry(ctx, sequence, ledgerKey); isChanged || err != nil {
+			return entryVersion{Key: ledgerKey, Entry: entry, Ledger: sequence}, err
 		}
 	}
 	entry, err := h.findGenesisEntry(ledgerKey)

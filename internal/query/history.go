@@ -12,6 +12,7 @@ import (
 
 	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/store/reader"
 )
@@ -162,16 +163,18 @@ type accountTransaction struct {
 
 // readAccountTransactions returns the account's transactions in one ledger that follow the cursor, in the requested order.
 func (h *Handler) readAccountTransactions(ctx context.Context, request *historyRequest, sequence chain.Sequence) ([]accountTransaction, error) {
-	ledger, transactions, err := h.readTransactions(ctx, sequence)
+	excerpt, err := h.readExcerpt(ctx, sequence, ledgerview.Selection{Account: &request.account, MetaScope: ledgerview.MetaOfAll})
 	if err != nil {
 		return nil, err
 	}
+	transactions := excerpt.Transactions
 	if applicationOrder := int(request.cursor.TransactionOrder); sequence == chain.Sequence(request.cursor.LedgerSequence) {
-		if request.order == index.Ascending {
-			transactions = transactions[min(applicationOrder, len(transactions)):]
-		} else {
-			transactions = transactions[:min(max(applicationOrder-1, 0), len(transactions))]
-		}
+		transactions = slices.DeleteFunc(transactions, func(transaction reader.Transaction) bool {
+			if request.order == index.Ascending {
+				return transaction.Index+1 <= applicationOrder
+			}
+			return transaction.Index+1 >= applicationOrder
+		})
 	}
 	networkID, err := h.getNetworkID()
 	if err != nil {
@@ -179,12 +182,12 @@ func (h *Handler) readAccountTransactions(ctx context.Context, request *historyR
 	}
 	var matches []accountTransaction
 	for transactionIndex := range transactions {
-		isMatch, err := statement.IsInHistory(request.account, &transactions[transactionIndex], networkID)
+		isMatch, err := statement.IsInHistory(request.account, &transactions[transactionIndex].Transaction, networkID)
 		if err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", sequence, err)
 		}
 		if isMatch {
-			matches = append(matches, accountTransaction{Transaction: reader.Transaction{Transaction: transactions[transactionIndex], Ledger: sequence, CloseTime: ledger.CloseTime}})
+			matches = append(matches, accountTransaction{Transaction: transactions[transactionIndex]})
 		}
 	}
 	if request.hasMovements && len(matches) > 0 {

@@ -9,6 +9,7 @@ import (
 	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/store/reader"
 )
 
@@ -216,6 +217,14 @@ func (h *Handler) readLedger(ctx context.Context, sequence chain.Sequence) (*rea
 		return nil, err
 	}
 	return h.backend.ReadLedger(ctx, sequence)
+}
+
+// readExcerpt is Backend.ReadExcerpt within the memory of the request.
+func (h *Handler) readExcerpt(ctx context.Context, sequence chain.Sequence, selection ledgerview.Selection) (*reader.Excerpt, error) {
+	if err := reserveMemory(ctx, 0); err != nil {
+		return nil, err
+	}
+	return h.backend.ReadExcerpt(ctx, sequence, selection)
 }
 
 // serveFunc writes a reply, or its part from writer.resumePoint on. It may be called repeatedly, and must then write the same bytes.

@@ -12,6 +12,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/strkey"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 )
 
 func parseInteger(name, text string, maxValue uint64) (uint64, error) {
@@ -125,7 +126,7 @@ func (h *Handler) resolveLedger(ctx context.Context, bound ledgerBound) (chain.S
 	if err != nil || sequence > 0 {
 		return sequence, err
 	}
-	first, err := h.readLedger(ctx, firstClosedLedger)
+	first, err := h.readExcerpt(ctx, firstClosedLedger, ledgerview.Selection{})
 	if err != nil {
 		return 0, err
 	}

@@ -168,7 +168,7 @@ func (h *Handler) findBalanceRows(ctx context.Context, request *statementRequest
 	if request.asset != "" && !slices.Contains(assets, request.asset) {
 		assets = append(assets, request.asset)
 	}
-	ledger, err := h.readLedger(ctx, sequence)
+	ledger, err := h.readExcerpt(ctx, sequence, ledgerview.Selection{})
 	if err != nil {
 		return nil, err
 	}

@@ -124,6 +124,11 @@ func checkRoundTrip(t testing.TB, networkID chain.Hash, ledgers []chain.Ledger) 
 			t.Fatalf("ledger %d differs; error %v", ledger.Sequence, err)
 		}
 		requireNoError(t, block.CheckLedger(&actual))
+		expected, err := ledgerview.GetTransactions(ledger, networkID)
+		requireNoError(t, err)
+		if listed, err := block.ListTransactions(&actual); err != nil || !reflect.DeepEqual(listed, expected) {
+			t.Fatalf("the transactions of ledger %d differ; error %v", ledger.Sequence, err)
+		}
 		block.Release()
 		checkExcerpts(t, content, networkID, ledger, random)
 	}
@@ -212,6 +217,8 @@ func readUntrusted(t testing.TB, content []byte, expected *chain.Ledger) (isAcce
 	if requireMalformed(err); err != nil {
 		return false
 	}
+	_, err = block.ListTransactions(&records)
+	requireMalformed(err)
 	err = block.CheckLedger(&records)
 	requireMalformed(err)
 	return err == nil && reflect.DeepEqual(records, getRecords(expected))

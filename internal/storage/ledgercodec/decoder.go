@@ -322,6 +322,14 @@ func (b *Block) writeMeta() {
 	}
 }
 
+// loadPrefix loads all that the open ledger may refer to, and suspends the loader until resume is called.
+func (b *Block) loadPrefix() (resume func()) {
+	loader := b.loader
+	b.load(0, len(b.heap))
+	b.loader = nil
+	return func() { b.loader = loader }
+}
+
 // keepScratch makes the output, which started in b.scratch, its content.
 func (b *Block) keepScratch() {
 	if cap(b.output) > cap(b.scratch) {
@@ -351,10 +359,8 @@ func (b *Block) ReadSizes(sequence chain.Sequence) (_ Sizes, err error) {
 func (b *Block) ReadLedger(sequence chain.Sequence, buffer *[]byte) (records Records, err error) {
 	defer recoverFailure(&err)
 	b.openLedger(sequence)
-	d, loader := &b.directory, b.loader
-	b.load(0, len(b.heap)) // A ledger refers to most earlier pages.
-	b.loader = nil
-	defer func() { b.loader = loader }()
+	defer b.loadPrefix()()
+	d := &b.directory
 	b.setOutput(b.scratch, d.metaBytes)
 	b.transactions = slices.Grow(b.transactions[:0], d.transactionCount)[:d.transactionCount]
 	resultsBytes := 3 * wordBytes

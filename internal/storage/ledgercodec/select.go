@@ -23,6 +23,15 @@ type Excerpt struct {
 	Transactions []ledgerview.Transaction // in apply order
 }
 
+// maxSparseCount is the number of transactions that refer to so many pages that one read of all is cheaper.
+const maxSparseCount = 16
+
+// candidate is a transaction whose row matches.
+type candidate struct {
+	index, offset  int
+	mayHaveAccount bool
+}
+
 // rowMatcher tells from a row whether a transaction may be selected.
 type rowMatcher struct {
 	selection *ledgerview.Selection
@@ -77,21 +86,24 @@ func (b *Block) selectTransactions(sequence chain.Sequence, matcher *rowMatcher,
 	defer b.keepScratch()
 	b.writeValueAt(d.headerOffset)
 	excerpt := Excerpt{Header: bytes.Clone(b.output), Set: d.getSet(), HasUpgrades: d.flags&flagUpgrades != 0}
-	form, err := ledgermeta.SelectForm(excerpt.Header, excerpt.Set)
-	if err != nil {
-		reject("%v", err)
+	form := b.selectForm(excerpt.Header)
+	var candidates []candidate
+	for index, current := range b.iterateRows {
+		mayHaveAccount := matcher.mayHaveAccount(current)
+		if mayHaveAccount || matcher.mayHaveHash(current) || slices.Contains(matcher.selection.Indexes, index) {
+			candidates = append(candidates, candidate{index, current.offset, mayHaveAccount})
+		}
+	}
+	if len(candidates) > maxSparseCount {
+		defer b.loadPrefix()()
 	}
 	var decoded decodedTransaction
 	var transaction ledgerview.Transaction
-	for index, current := range b.iterateRows {
-		mayHaveAccount := matcher.mayHaveAccount(current)
-		if !mayHaveAccount && !matcher.mayHaveHash(current) && !slices.Contains(matcher.selection.Indexes, index) {
-			continue
-		}
+	for _, current := range candidates {
+		index := current.index
 		b.writeEnvelope(current.offset, &decoded)
-		transaction = b.describeTransaction(&decoded, index)
-		transaction.CoreForm = form.GetTransactionForm(index)
-		if matcher.selection.MetaScope.Covers(transaction.IsContractTransaction) && (mayHaveAccount || confirm(&transaction)) {
+		transaction = b.describeTransaction(&decoded, index, b.output, form)
+		if matcher.selection.MetaScope.Covers(transaction.IsContractTransaction) && (current.mayHaveAccount || confirm(&transaction)) {
 			b.writeChanges(&decoded)
 			b.setChanges(&transaction, &decoded, b.output)
 		}
@@ -107,10 +119,38 @@ func (b *Block) selectTransactions(sequence chain.Sequence, matcher *rowMatcher,
 	return excerpt
 }
 
-// describeTransaction returns a transaction without meta that aliases the output.
-func (b *Block) describeTransaction(decoded *decodedTransaction, index int) ledgerview.Transaction {
+// ListTransactions returns what ledgerview.GetTransactions gives for records, the result of the latest call, which was ReadLedger.
+func (b *Block) ListTransactions(records *Records) (transactions []ledgerview.Transaction, err error) {
+	defer recoverFailure(&err)
+	form := b.selectForm(records.Header)
+	transactions = make([]ledgerview.Transaction, len(b.transactions))
+	for index := range transactions {
+		located := b.transactions[index]
+		located.envelope = extent{located.setOffset, located.setOffset + located.envelope.getSize()}
+		located.result = extent{located.fee.start - located.result.getSize(), located.fee.start}
+		if int(located.envelope.end) > len(records.Meta) {
+			reject("the set lacks transaction %d", index)
+		}
+		transactions[index] = b.describeTransaction(&located, index, records.Meta, form)
+		b.setChanges(&transactions[index], &located, records.Meta)
+	}
+	return transactions, nil
+}
+
+func (b *Block) selectForm(header []byte) ledgermeta.LedgerForm {
+	form, err := ledgermeta.SelectForm(header, b.directory.getSet())
+	if err != nil {
+		reject("%v", err)
+	}
+	return form
+}
+
+// describeTransaction returns a transaction without meta that aliases output.
+func (b *Block) describeTransaction(decoded *decodedTransaction, index int, output []byte, form ledgermeta.LedgerForm,
+) ledgerview.Transaction {
 	transaction := ledgerview.Transaction{
-		Index: index, Hash: decoded.hash, Envelope: decoded.envelope.in(b.output), Result: decoded.result.in(b.output),
+		Index: index, Hash: decoded.hash, Envelope: decoded.envelope.in(output), Result: decoded.result.in(output),
+		CoreForm:              form.GetTransactionForm(index),
 		IsContractTransaction: b.directory.flags&flagGeneralized != 0 && index >= b.directory.classicCount,
 	}
 	copy(transaction.InnerHash[:], findInnerHash(transaction.Result))

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/ledgercodec"
 )
 
@@ -23,6 +24,9 @@ type ledgerDecoder struct {
 	mayReuseMemory func() bool
 	// isChecking makes a read of a whole ledger also check the parts of its block that only an excerpt uses.
 	isChecking bool
+	// isLocating makes such a read set located, which is nil for a plain block.
+	isLocating bool
+	located    []ledgerview.Transaction
 
 	open       extent
 	plain      []byte             // decompressed
@@ -45,7 +49,7 @@ func (r *Reader) newDecoder() *ledgerDecoder {
 
 func (d *ledgerDecoder) release() {
 	d.closeBlock()
-	d.reader, d.blocks, d.mayReuseMemory, d.isChecking, d.usedCount = nil, nil, nil, false, 0
+	*d = ledgerDecoder{stored: d.stored, isPageLoaded: d.isPageLoaded, buffers: d.buffers, transactions: d.transactions}
 	decoderPool.Put(d)
 }
 
@@ -150,7 +154,7 @@ func (d *ledgerDecoder) readLedger(row *ledgerRow, sequence chain.Sequence, need
 	if err := d.openBlock(row, row.getNeededBytes()); err != nil {
 		return chain.Ledger{}, err
 	}
-	if d.structured == nil {
+	if d.located = nil; d.structured == nil {
 		var buffer *[]byte
 		if needsTransactions && d.mayReuseMemory != nil {
 			buffer = &d.transactions
@@ -162,6 +166,8 @@ func (d *ledgerDecoder) readLedger(row *ledgerRow, sequence chain.Sequence, need
 	records, err := d.structured.ReadLedger(sequence, d.getBuffer())
 	if err == nil && d.isChecking {
 		err = d.checkStructured(row, sequence, &records)
+	} else if err == nil && d.isLocating {
+		d.located, err = d.structured.ListTransactions(&records)
 	}
 	if err != nil {
 		return chain.Ledger{}, d.wrapError(err)
@@ -198,6 +204,32 @@ func (d *ledgerDecoder) visitRows(first chain.Sequence, rows []byte, visit func(
 		}
 	}
 	return nil
+}
+
+// LocatedLedger is a ledger for queries.
+type LocatedLedger struct {
+	chain.Ledger
+	Summary
+	// Located is the result of ledgerview.GetTransactions if decoding has found it, or else nil.
+	Located []ledgerview.Transaction
+}
+
+func (d *ledgerDecoder) locateRows(first chain.Sequence, rows []byte, visit func(*LocatedLedger) bool) error {
+	d.isLocating = true
+	return d.visitRows(first, rows, func(ledger chain.Ledger, summary Summary) bool {
+		return visit(&LocatedLedger{ledger, summary, d.located})
+	})
+}
+
+// VisitLedgers calls visit with each of ledgers until it returns false.
+func (r *Reader) VisitLedgers(ledgers chain.Range, visit func(*LocatedLedger) bool) error {
+	rows, err := r.readLedgerRows(ledgers)
+	if err != nil {
+		return err
+	}
+	decoder := r.newDecoder()
+	defer decoder.release()
+	return decoder.locateRows(ledgers.First, rows, visit)
 }
 
 // scanLedgers is Reader.ReadLedgers. The ledgers are valid until release or, if isTransient, until the next one.

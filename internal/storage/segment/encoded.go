@@ -105,12 +105,12 @@ func (e *EncodedLedgers) addStructuredBlock(decoder *ledgerDecoder, rows []ledge
 }
 
 // VisitLedgers calls visit with each ledger until it returns false. Without an error it visits at least one.
-func (e *EncodedLedgers) VisitLedgers(visit func(chain.Ledger, Summary) bool) error {
+func (e *EncodedLedgers) VisitLedgers(visit func(*LocatedLedger) bool) error {
 	if len(e.Rows) == 0 || len(e.Rows)%ledgerRowBytes != 0 {
 		return newCorruptionError("encoded ledgers have %d bytes of rows, expected a positive multiple of %d", len(e.Rows), ledgerRowBytes)
 	}
 	decoder := decoderPool.Get().(*ledgerDecoder)
 	defer decoder.release()
 	decoder.blocks = e.Blocks
-	return decoder.visitRows(e.First, e.Rows, visit)
+	return decoder.locateRows(e.First, e.Rows, visit)
 }

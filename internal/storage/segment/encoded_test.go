@@ -17,7 +17,8 @@ func TestEncodedLedgersEqualStoredOnes(t *testing.T) {
 		for remaining := (chain.Range{First: 7, Last: 250}); remaining.Count() > 0; batchCount++ {
 			encoded, err := reader.ReadEncodedLedgers(remaining, targetBytes)
 			segmenttest.RequireNoError(t, err)
-			segmenttest.RequireNoError(t, encoded.VisitLedgers(func(actual chain.Ledger, actualSummary segment.Summary) bool {
+			segmenttest.RequireNoError(t, encoded.VisitLedgers(func(located *segment.LocatedLedger) bool {
+				actual, actualSummary := located.Ledger, located.Summary
 				expected, ledgerError := reader.ReadLedger(remaining.First)
 				expectedSummary, summaryError := reader.ReadSummary(remaining.First)
 				if err := errors.Join(ledgerError, summaryError); err != nil || remaining.Count() == 0 || !reflect.DeepEqual(expected, actual) || expectedSummary != actualSummary {
@@ -45,7 +46,7 @@ func TestMalformedEncodedLedgersAreRefused(t *testing.T) {
 		encoded, err := reader.ReadEncodedLedgers(chain.Range{First: 1, Last: 255}, 1<<30)
 		segmenttest.RequireNoError(t, err)
 		damage(encoded)
-		if err := encoded.VisitLedgers(func(chain.Ledger, segment.Summary) bool { return true }); !errors.Is(err, segment.ErrCorrupt) {
+		if err := encoded.VisitLedgers(func(*segment.LocatedLedger) bool { return true }); !errors.Is(err, segment.ErrCorrupt) {
 			t.Errorf("%s: expected ErrCorrupt, actual %v", name, err)
 		}
 	}

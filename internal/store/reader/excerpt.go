@@ -16,6 +16,7 @@ import (
 // Excerpt is the header of a stitched ledger and some of its transactions. It does not keep the ledger alive.
 type Excerpt struct {
 	Header           []byte        // LedgerHeaderHistoryEntry
+	CloseTime        int64         // Unix seconds
 	TransactionCount int           // of the whole ledger
 	Transactions     []Transaction // in apply order
 }
@@ -71,7 +72,7 @@ func newExcerpt(headerRecord []byte, transactionCount int, selected []ledgerview
 	if err != nil {
 		return nil, err
 	}
-	excerpt := &Excerpt{Header: headerRecord, TransactionCount: transactionCount}
+	excerpt := &Excerpt{Header: headerRecord, CloseTime: header.CloseTime, TransactionCount: transactionCount}
 	for _, transaction := range selected {
 		excerpt.Transactions = append(excerpt.Transactions, Transaction{transaction, header.Sequence, header.CloseTime, header.GetApplyVersion()})
 	}

@@ -34,6 +34,16 @@ type Ledger struct {
 	events atomic.Pointer[[]atomic.Pointer[[]byte]]
 }
 
+func newLedger(stored *segment.LocatedLedger) *Ledger {
+	ledger := &Ledger{Ledger: stored.Ledger, Summary: stored.Summary}
+	if located := stored.Located; located != nil {
+		ledger.transactions.Store(&located)
+	} else {
+		ledger.detachFromBlock()
+	}
+	return ledger
+}
+
 // GetTransactions returns the transactions in apply order. They are located
 // once and shared, so the caller must not modify them.
 func (l *Ledger) GetTransactions(networkID chain.Hash) ([]ledgerview.Transaction, error) {
@@ -102,10 +112,8 @@ func (r *Reader) readBatch(ctx context.Context, request *readLedgersRequest) (le
 	if err != nil {
 		return nil, err
 	}
-	err = encoded.VisitLedgers(func(stored chain.Ledger, summary segment.Summary) bool {
-		ledger := &Ledger{Ledger: stored, Summary: summary}
-		ledger.detachFromBlock()
-		ledgers = append(ledgers, ledger)
+	err = encoded.VisitLedgers(func(stored *segment.LocatedLedger) bool {
+		ledgers = append(ledgers, newLedger(stored))
 		return true
 	})
 	if err != nil {
@@ -134,20 +142,11 @@ func (e execution) readLedgers(request *readLedgersRequest) ([]*Ledger, error) {
 	}
 	err := e.segments.ReadInScope(segmentstore.ScopeStitched, request.Range.First, func(source *segment.Reader) error {
 		ledgers, sizeBytes = nil, 0
-		for stored, err := range source.ReadLedgers(request.prepareRead(source)) {
-			ledger := &Ledger{Ledger: stored}
-			if err == nil {
-				ledger.Summary, err = source.ReadSummary(stored.Sequence)
-			}
-			if err != nil {
-				return err
-			}
-			ledger.detachFromBlock()
-			if ledgers, sizeBytes = append(ledgers, ledger), sizeBytes+ledger.getSizeBytes(); !needsMore() {
-				break
-			}
-		}
-		return nil
+		return source.VisitLedgers(request.prepareRead(source), func(stored *segment.LocatedLedger) bool {
+			ledgers = append(ledgers, newLedger(stored))
+			sizeBytes += ledgers[len(ledgers)-1].getSizeBytes()
+			return needsMore()
+		})
 	})
 	if err != nil {
 		return nil, err
