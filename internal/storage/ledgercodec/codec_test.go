@@ -116,10 +116,13 @@ func checkRoundTrip(t testing.TB, networkID chain.Hash, ledgers []chain.Ledger) 
 	var buffer []byte
 	for index := range ledgers {
 		ledger := &ledgers[index]
+		if actual, err := whole.ReadLedger(ledger.Sequence, new([]byte), true); err != nil || !reflect.DeepEqual(actual, getRecords(ledger)) {
+			t.Fatalf("ledger %d differs after the earlier ones; error %v", ledger.Sequence, err)
+		}
 		sizes, err := whole.ReadSizes(ledger.Sequence)
 		requireNoError(t, err)
 		block := openBlock(t, content[:sizes.PrefixBytes:sizes.PrefixBytes], nil)
-		actual, err := block.ReadLedger(ledger.Sequence, &buffer)
+		actual, err := block.ReadLedger(ledger.Sequence, &buffer, false)
 		if err != nil || !reflect.DeepEqual(actual, getRecords(ledger)) {
 			t.Fatalf("ledger %d differs; error %v", ledger.Sequence, err)
 		}
@@ -213,7 +216,7 @@ func readUntrusted(t testing.TB, content []byte, expected *chain.Ledger) (isAcce
 	defer block.Release()
 	_, err = block.ReadAccounts(expected.Sequence, make([][32]byte, 1))
 	requireMalformed(err)
-	records, err := block.ReadLedger(expected.Sequence, new([]byte))
+	records, err := block.ReadLedger(expected.Sequence, new([]byte), false)
 	if requireMalformed(err); err != nil {
 		return false
 	}

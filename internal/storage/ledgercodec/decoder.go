@@ -90,12 +90,22 @@ func (b *Block) readHeader(content []byte, loader Loader) (err error) {
 		b.longTables[index] = readTable(int(binary.LittleEndian.Uint16(counts[1:])) * offsetBytes)
 	}
 	b.loadBlock(headerBytes, b.heapOffset)
+	previousEnd := 0
+	for tableRow := range slices.Chunk(b.ledgerTable, ledgerRowBytes) {
+		start, end := getOffset(tableRow), getOffset(tableRow[offsetBytes:])
+		if previousEnd > start || start > end {
+			reject("the offsets %d, %d and %d of its ledgers do not ascend", previousEnd, start, end)
+		}
+		previousEnd = end
+	}
+	b.forgetOutputs()
 	return nil
 }
 
 // Release ends the use of b. What it has returned stays valid.
 func (b *Block) Release() {
 	b.content, b.heap, b.ledgerTable, b.loader, b.output = nil, nil, nil, nil, nil
+	b.forgetOutputs()
 	clear(b.shortTables[:])
 	clear(b.longTables[:])
 	b.layout.meta, b.layout.cursor, b.layout.setInfo.XDR = nil, nil, nil
@@ -113,9 +123,10 @@ func (b *Block) openLedger(sequence chain.Sequence) {
 	if b.ledgerIndex, b.ledgerStart = int(index), 0; index > 0 {
 		b.ledgerStart = getOffset(b.ledgerTable[(index-1)*ledgerRowBytes+offsetBytes:])
 	}
-	if b.ledgerStart > start || start > end || end > len(b.content)-b.heapOffset {
-		reject("ledger %d has the invalid offsets %d, %d and %d", sequence, b.ledgerStart, start, end)
+	if end > len(b.content)-b.heapOffset {
+		reject("it ends within ledger %d", sequence)
 	}
+	b.scripts = append(b.scripts[:0], make([]valueScript, firstLongReference+len(b.longTables[valueScripts])/offsetBytes)...)
 	b.heap = b.content[b.heapOffset:][:end]
 	b.load(start, end-start)
 	position := start
@@ -356,10 +367,14 @@ func (b *Block) ReadSizes(sequence chain.Sequence) (_ Sizes, err error) {
 }
 
 // ReadLedger returns the records of a ledger. They are in *buffer, which it replaces if that is too small.
-func (b *Block) ReadLedger(sequence chain.Sequence, buffer *[]byte) (records Records, err error) {
+// keepsEarlier promises that the records of the earlier calls are unchanged, so that values are copied from them.
+func (b *Block) ReadLedger(sequence chain.Sequence, buffer *[]byte, keepsEarlier bool) (records Records, err error) {
 	defer recoverFailure(&err)
 	b.openLedger(sequence)
 	defer b.loadPrefix()()
+	if !keepsEarlier {
+		b.forgetOutputs()
+	}
 	d := &b.directory
 	b.setOutput(b.scratch, d.metaBytes)
 	b.transactions = slices.Grow(b.transactions[:0], d.transactionCount)[:d.transactionCount]
@@ -382,6 +397,7 @@ func (b *Block) ReadLedger(sequence chain.Sequence, buffer *[]byte) (records Rec
 	}
 	b.setOutput((*buffer)[:0], d.metaBytes)
 	b.writeMeta()
+	b.keepOutput()
 	output := (*buffer)[:d.metaBytes]
 	records.Meta = slices.Clip(output)
 	if records.Header = output[max(int(d.set.start)-len(header), 0):d.set.start:d.set.start]; string(records.Header) != string(header) {

@@ -82,6 +82,7 @@ func (b *Block) ReadAccounts(sequence chain.Sequence, accounts [][hashBytes]byte
 func (b *Block) selectTransactions(sequence chain.Sequence, matcher *rowMatcher, confirm func(*ledgerview.Transaction) bool) Excerpt {
 	b.openLedger(sequence)
 	d := &b.directory
+	b.forgetOutputs()
 	b.setOutput(b.scratch, d.metaBytes)
 	defer b.keepScratch()
 	b.writeValueAt(d.headerOffset)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	memoBits = 12
+	memoBits = 14
 	// maxArgumentBytes is the largest argument of an opcode without an operand: an asset with two references.
 	maxArgumentBytes = 2*maxNumberBytes + 12 + hashBytes
 )
@@ -36,12 +36,18 @@ func recoverFailure(err *error) {
 	}
 }
 
-// memoCell locates a value that the output already has.
+// memoCell locates a value that an output already has.
 type memoCell struct {
-	generation uint32
-	offset     int32 // of its record
-	start      int32 // in the output
-	sizeDepth  int32 // its size<<4 | its depth
+	generation uint32 // of the output
+	offset     int32  // of its record
+	start      int32  // in the output
+	sizeDepth  int32  // its size<<4 | its depth
+}
+
+// valueScript is the parsed script of a value.
+type valueScript struct {
+	patches extent
+	code    int32 // the size and the flags; 0 in an unused element of valueDecoder.scripts
 }
 
 // record is the head of a value's record.
@@ -67,19 +73,34 @@ type valueDecoder struct {
 	output         []byte
 	maxOutputBytes int
 
-	generation uint32
-	memo       [1 << memoBits]memoCell
-	ancestors  [maxDepth]record
+	// generation counts the outputs. earlierOutputs has those from firstGeneration on; one that is no longer valid is nil.
+	generation, firstGeneration uint32
+	earlierOutputs              [][]byte
+	// scripts has the rows of the short and then the long table of value scripts that the open ledger has used.
+	scripts   []valueScript
+	memo      [1 << memoBits]memoCell
+	ancestors [maxDepth]record
+}
+
+// forgetOutputs ends the use of the earlier outputs.
+func (d *valueDecoder) forgetOutputs() {
+	if d.generation > math.MaxUint32/2 {
+		clear(d.memo[:])
+		d.generation = 0
+	}
+	clear(d.earlierOutputs)
+	d.earlierOutputs, d.firstGeneration = d.earlierOutputs[:0], d.generation+1
 }
 
 // setOutput starts another output, which outgrows buffer if it must.
 func (d *valueDecoder) setOutput(buffer []byte, maxBytes int) {
 	d.output, d.maxOutputBytes = buffer[:0:min(cap(buffer), maxBytes)], maxBytes
-	if d.generation++; d.generation == 0 {
-		clear(d.memo[:])
-		d.generation++
-	}
+	d.generation++
+	d.earlierOutputs = append(d.earlierOutputs, nil)
 }
+
+// keepOutput lets later outputs copy the values of this one, which stays unchanged until forgetOutputs.
+func (d *valueDecoder) keepOutput() { d.earlierOutputs[len(d.earlierOutputs)-1] = d.output }
 
 // extendOutput returns sizeBytes at the end of the output, with any content.
 func (d *valueDecoder) extendOutput(sizeBytes int) []byte {
@@ -100,7 +121,10 @@ func (d *valueDecoder) growOutput(addedBytes int) {
 }
 
 func (d *valueDecoder) writeWord(word uint32) {
-	binary.BigEndian.PutUint32(d.extendOutput(wordBytes), word)
+	if cap(d.output)-len(d.output) < wordBytes {
+		d.growOutput(wordBytes)
+	}
+	d.output = binary.BigEndian.AppendUint32(d.output, word)
 }
 
 // load makes up to sizeBytes of the heap valid from position on.
@@ -179,6 +203,20 @@ func (d *valueDecoder) copyContent(destination []byte, position int) (next int) 
 	return next
 }
 
+// copyID is copyContent for an ID.
+func (d *valueDecoder) copyID(destination *[hashBytes]byte, position int) (next int) {
+	offset, next, isInline := d.readReference(blobs, position)
+	if offset+hashBytes > len(d.heap) {
+		panic(errDistance)
+	}
+	d.load(offset, hashBytes)
+	id := [hashBytes]byte(d.heap[offset:])
+	if *destination = id; isInline {
+		return next + hashBytes
+	}
+	return next
+}
+
 // readScript returns the script of the record at position, which it has loaded, and the position after its reference.
 func (d *valueDecoder) readScript(dictionaryIndex, position int) (script extent, next int) {
 	d.load(position, maxNumberBytes)
@@ -194,24 +232,66 @@ func (d *valueDecoder) readScript(dictionaryIndex, position int) (script extent,
 	return extent{int32(start), int32(start + int(sizeBytes))}, next
 }
 
-func (d *valueDecoder) readRecord(offset int, into *record) {
-	script, position := d.readScript(valueScripts, offset)
+func (d *valueDecoder) parseValueScript(offset int) (_ valueScript, next int) {
+	script, next := d.readScript(valueScripts, offset)
 	d.load(int(script.start), maxNumberBytes)
 	code, patchesStart := parseNumber(d.heap, int(script.start))
 	if code < valueHasBase || code>>sizeShift > MaxMetaBytes/wordBytes || patchesStart > int(script.end) {
 		reject("invalid size of the value at offset %d", offset)
 	}
-	baseOffset := -1
-	if code&valueHasBase != 0 {
+	return valueScript{extent{int32(patchesStart), script.end}, int32(code)}, next
+}
+
+// getScriptRow returns the element of d.scripts for the reference of a table's row at offset, or nil.
+// Its branches let the CPU go on to the arguments before it has parsed the reference.
+func (d *valueDecoder) getScriptRow(offset int) (_ *valueScript, next int) {
+	if offset+2 > len(d.heap) {
+		return nil, 0
+	}
+	first := int(d.heap[offset])
+	if first&1 == 1 && first > 1 {
+		return &d.scripts[first>>1], offset + 1
+	}
+	number := (first | int(d.heap[offset+1])<<8) >> 2
+	if index := (number + firstLongReference) / 2; first&7 == 6 && number >= firstLongReference && index < len(d.scripts) {
+		return &d.scripts[index], offset + 2
+	}
+	return nil, 0
+}
+
+func (d *valueDecoder) readRecord(offset int, into *record) {
+	d.load(offset, 2*maxNumberBytes)
+	var script valueScript
+	known, position := d.getScriptRow(offset)
+	if known != nil && known.code != 0 {
+		script = *known
+	} else if script, position = d.parseValueScript(offset); known != nil {
+		*known = script
+	}
+	into.offset, into.patches, into.baseOffset = offset, script.patches, -1
+	into.sizeBytes, into.isState = int(script.code>>sizeShift)*wordBytes, script.code&valueIsState != 0
+	if script.code&valueHasBase != 0 {
 		d.load(position, maxNumberBytes)
-		if baseOffset, position = d.readDistance(position); baseOffset >= offset {
-			reject("the value at offset %d precedes its base", offset)
+		if into.baseOffset, position = d.readDistance(position); into.baseOffset >= offset {
+			panic(errDistance)
 		}
 	}
-	*into = record{
-		offset: offset, arguments: position, patches: extent{int32(patchesStart), script.end},
-		baseOffset: baseOffset, sizeBytes: int(code>>sizeShift) * wordBytes, isState: code&valueIsState != 0,
+	into.arguments = position
+}
+
+// findKnownValue returns the value whose record is at offset and the number of its ancestors, if an output has it.
+func (d *valueDecoder) findKnownValue(offset int) (value []byte, depth int) {
+	cell := d.getMemoCell(offset)
+	age := cell.generation - d.firstGeneration
+	if int(cell.offset) != offset || age >= uint32(len(d.earlierOutputs)) {
+		return nil, 0
 	}
+	if value = d.earlierOutputs[age]; cell.generation == d.generation {
+		value = d.output
+	} else if value == nil {
+		return nil, 0
+	}
+	return value[cell.start:][:cell.sizeDepth>>4], int(cell.sizeDepth & maxDepth)
 }
 
 func (d *valueDecoder) getMemoCell(offset int) *memoCell {
@@ -249,10 +329,9 @@ func (d *valueDecoder) writeUpdate(offset int) (next int) {
 func (d *valueDecoder) writeBase(offset int) (depth int) {
 	start, count := len(d.output), 0
 	for ; offset >= 0; count++ {
-		if cell := d.getMemoCell(offset); cell.generation == d.generation && int(cell.offset) == offset {
-			destination := d.extendOutput(int(cell.sizeDepth >> 4))
-			copy(destination, d.output[cell.start:])
-			depth = int(cell.sizeDepth&maxDepth) + 1
+		if known, knownDepth := d.findKnownValue(offset); known != nil {
+			copy(d.extendOutput(len(known)), known)
+			depth = knownDepth + 1
 			break
 		} else if count == maxDepth {
 			panic(errDepth)
@@ -382,7 +461,7 @@ func (d *valueDecoder) applyPatches(value []byte, source *record) int {
 		case opByte, opSubtractHundreds:
 			number, index = d.readOperand(index, end)
 		case opID:
-			position = d.copyContent(field, position)
+			position = d.copyID((*[hashBytes]byte)(field), position)
 			continue
 		case opAsset4, opAsset12:
 			position = d.patchAsset(field, position)
@@ -438,7 +517,7 @@ func (d *valueDecoder) patchAsset(asset []byte, position int) (next int) {
 	offset, next, isInline := d.readReference(assets, position)
 	d.load(offset, maxArgumentBytes)
 	copy(code, d.getBytes(offset, len(code)))
-	if end := d.copyContent(issuer, offset+len(code)); isInline {
+	if end := d.copyID((*[hashBytes]byte)(issuer), offset+len(code)); isInline {
 		return end
 	}
 	return next

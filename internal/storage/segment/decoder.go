@@ -163,7 +163,8 @@ func (d *ledgerDecoder) readLedger(row *ledgerRow, sequence chain.Sequence, need
 		}
 		return parseRecord(d.plain, row.position, sequence, buffer)
 	}
-	records, err := d.structured.ReadLedger(sequence, d.getBuffer())
+	buffer := d.getBuffer()
+	records, err := d.structured.ReadLedger(sequence, buffer, d.usedCount != 1) // The first buffer starts a reuse of all.
 	if err == nil && d.isChecking {
 		err = d.checkStructured(row, sequence, &records)
 	} else if err == nil && d.isLocating {
