@@ -23,6 +23,7 @@ type dictionary struct {
 
 type term struct {
 	content   []byte // equal to what the reference gives
+	hash      uint64
 	offset    int32
 	useCount  uint16
 	reference uint16 // 0 outside the tables
@@ -33,22 +34,38 @@ func (d *dictionary) reset(cellCount int) {
 	d.terms, d.shortTable, d.longTable = append(d.terms[:0], term{}), d.shortTable[:0], d.longTable[:0]
 }
 
+// maxExactBytes is the size up to which different contents have different hashes, unless one of them is longer.
+const maxExactBytes = 7
+
 func hashContent(content []byte) uint64 {
-	if len(content) == hashBytes {
+	switch {
+	case len(content) == hashBytes:
 		return binary.LittleEndian.Uint64(content[8:]) ^ bits.RotateLeft64(binary.LittleEndian.Uint64(content[24:]), 7)
+	case len(content) > maxExactBytes:
+		return xxhash.Sum64(content)
+	case cap(content) > maxExactBytes:
+		return binary.LittleEndian.Uint64(content[:8])&(1<<(8*len(content))-1) | uint64(len(content))<<56
 	}
-	return xxhash.Sum64(content)
+	var padded [8]byte
+	copy(padded[:], content)
+	return binary.LittleEndian.Uint64(padded[:]) | uint64(len(content))<<56
+}
+
+// holds reports whether t has content, whose hash is given. For most scripts it need not read the heap.
+func (t *term) holds(content []byte, hash uint64) bool {
+	return t.hash == hash && len(t.content) == len(content) && (len(content) <= maxExactBytes || bytes.Equal(t.content, content))
 }
 
 // appendReference appends the reference to content to heap. If added is not nil, the reference is 0,
 // and the caller appends the stored form and sets added.content to a copy that stays unchanged.
 func (d *dictionary) appendReference(heap, content []byte) (_ []byte, added *term) {
-	cell := d.index.find(hashContent(content))
+	hash := hashContent(content)
+	cell := d.index.find(hash)
 	known := &d.terms[cell.get()]
-	if cell.get() == 0 || !bytes.Equal(known.content, content) {
+	if cell.get() == 0 || !known.holds(content, hash) {
 		cell.set(int32(len(d.terms)))
 		heap = appendNumber(heap, 0)
-		d.terms = append(d.terms, term{offset: int32(len(heap)), useCount: 1})
+		d.terms = append(d.terms, term{hash: hash, offset: int32(len(heap)), useCount: 1})
 		return heap, &d.terms[len(d.terms)-1]
 	}
 	switch known.useCount++; {

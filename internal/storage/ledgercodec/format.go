@@ -168,7 +168,9 @@ const (
 	changeState
 )
 
-func getWord(data []byte, index int) uint32 { return binary.BigEndian.Uint32(data[index*wordBytes:]) }
+func getWord(data []byte, index int) uint32 {
+	return binary.BigEndian.Uint32(data[index*wordBytes : index*wordBytes+wordBytes])
+}
 
 func getOffset(data []byte) int { return int(data[0]) | int(data[1])<<8 | int(data[2])<<16 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// maxEntryDepth trades the bytes of restarting the chain of an entry's values against the records that a read visits.
 	maxEntryDepth = 12
+	// minBasedOperationBytes is the size below which a base for an operation or a result saves 0.5% of the bytes for 10% of the time.
+	minBasedOperationBytes = 160
 	// minSharedWords is the number of large words that a base must supply to be worth its distance.
 	// The base of a transaction needs only its source, because it also gives most of the sequence number.
 	minSharedWords, minSharedTransactionWords = 2*idWords + 1, idWords + 1
@@ -210,7 +212,7 @@ func (p *planner) planValue(data []byte, kind pieceKind) {
 
 // resolveValue returns an equal node, or a new one whose base is the newest with the same IDs, or else with the same first ID.
 func (p *planner) resolveValue(data []byte, kind pieceKind) (index int32, isKnown bool) {
-	if len(data) < hashBytes {
+	if len(data) < hashBytes || (len(data) < minBasedOperationBytes && (kind == pieceOperation || kind == pieceResult)) {
 		return p.addNode(data, kind, 0), false
 	}
 	looseHash, strictHash := hashTraits(data, kind)
@@ -273,14 +275,22 @@ func countSharedWords(data, base []byte) (count int) {
 	return count
 }
 
-func (p *planner) findHistory(entry []byte) *entryHistory {
-	var key []byte
-	if xdr.LedgerEntryType(getWord(entry, 1)) == xdr.LedgerEntryTypeAccount {
-		key = entry[wordBytes : 3*wordBytes+hashBytes]
-	} else {
-		key, _ = bucketlist.ExtractKey(entry) // Without a key, unrelated entries share a history.
+// hashKey returns a hash of the key of a well-formed entry.
+func hashKey(entry []byte) uint64 {
+	const ownerEnd = 3*wordBytes + hashBytes // after lastModifiedLedgerSeq, the type and an AccountID
+	switch xdr.LedgerEntryType(getWord(entry, 1)) {
+	case xdr.LedgerEntryTypeAccount:
+		return hashContent(entry[ownerEnd-hashBytes : ownerEnd])
+	case xdr.LedgerEntryTypeOffer:
+		return mixHash(1, binary.LittleEndian.Uint64(entry[ownerEnd:])) // its ID
+	default:
+		key, _ := bucketlist.ExtractKey(entry) // Without a key, unrelated entries share a history.
+		return xxhash.Sum64(key)
 	}
-	cell := p.keys.find(xxhash.Sum64(key))
+}
+
+func (p *planner) findHistory(entry []byte) *entryHistory {
+	cell := p.keys.find(hashKey(entry))
 	if cell.get() == 0 {
 		cell.set(int32(len(p.histories)))
 		p.histories = append(p.histories, entryHistory{})

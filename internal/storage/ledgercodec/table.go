@@ -37,7 +37,7 @@ func (t *hashTable) reset(cellCount int) {
 // find returns the cell of hash. Its number is 0 for a new hash.
 func (t *hashTable) find(hash uint64) *tableCell {
 	hash *= hashMultiplier
-	cells, tag := (*[maxProbeCount]tableCell)(t.cells[hash>>t.shift:]), tableCell(hash>>8)&^cellNumberMask
+	cells, tag := (*[maxProbeCount]tableCell)(t.cells[hash>>t.shift:]), tableCell(hash>>12)&^cellNumberMask
 	for index := range cells {
 		if cell := &cells[index]; *cell == 0 {
 			*cell = tag
