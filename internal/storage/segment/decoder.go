@@ -3,7 +3,6 @@ package segment
 import (
 	"errors"
 	"iter"
-	"slices"
 	"sync"
 
 	"ledgersync/internal/stellar/chain"
@@ -32,9 +31,8 @@ type ledgerDecoder struct {
 	plain      []byte             // decompressed
 	structured *ledgercodec.Block // or nil
 
-	stored       []byte // the open block, of which only the loaded pages are valid
-	isPageLoaded []bool
-	buffers      [][]byte // for the results
+	pages        blockPages // of the open block, unless that is cached
+	buffers      [][]byte   // for the results
 	usedCount    int
 	transactions []byte // the buffer of parseRecord
 }
@@ -49,7 +47,8 @@ func (r *Reader) newDecoder() *ledgerDecoder {
 
 func (d *ledgerDecoder) release() {
 	d.closeBlock()
-	*d = ledgerDecoder{stored: d.stored, isPageLoaded: d.isPageLoaded, buffers: d.buffers, transactions: d.transactions}
+	d.pages.reader = nil
+	*d = ledgerDecoder{pages: d.pages, buffers: d.buffers, transactions: d.transactions}
 	decoderPool.Put(d)
 }
 
@@ -73,28 +72,6 @@ func (d *ledgerDecoder) getBuffer() *[]byte {
 	return &d.buffers[d.usedCount-1]
 }
 
-// Load implements ledgercodec.Loader. It reads each run of missing pages at once.
-func (d *ledgerDecoder) Load(start, end int) error {
-	shift := int(d.open.offset % pagePayloadBytes)
-	for page, last := (start+shift)/pagePayloadBytes, (end-1+shift)/pagePayloadBytes; page <= last; page++ {
-		first := page
-		for page <= last && !d.isPageLoaded[page] {
-			page++
-		}
-		if first == page {
-			continue
-		}
-		from, to := max(first*pagePayloadBytes-shift, 0), min(page*pagePayloadBytes-shift, len(d.stored))
-		if _, err := d.reader.pages.ReadAt(d.stored[from:to], d.open.offset+int64(from)); err != nil {
-			return err
-		}
-		for ; first < page; first++ {
-			d.isPageLoaded[first] = true
-		}
-	}
-	return nil
-}
-
 // openBlock makes the block of row the open one. It reads loadedBytes of it at once.
 func (d *ledgerDecoder) openBlock(row *ledgerRow, loadedBytes int64) (err error) {
 	if row.block == d.open && (d.plain != nil || d.structured != nil) && row.isStructured() == (d.structured != nil) {
@@ -106,7 +83,7 @@ func (d *ledgerDecoder) openBlock(row *ledgerRow, loadedBytes int64) (err error)
 	switch d.open = row.block; {
 	case d.reader != nil:
 		err = d.loadStored(row, loadedBytes)
-		stored, loader = d.stored, d
+		stored, loader = d.pages.content, &d.pages
 	case len(d.blocks) > 0:
 		stored, d.blocks = d.blocks[0], d.blocks[1:]
 	default:
@@ -116,7 +93,7 @@ func (d *ledgerDecoder) openBlock(row *ledgerRow, loadedBytes int64) (err error)
 		return err
 	} else if row.isStructured() {
 		d.structured, err = ledgercodec.OpenBlock(stored, loader)
-		return d.wrapError(err)
+		return wrapBlockError(row.block, err)
 	}
 	buffer := d.getBuffer()
 	if d.plain, err = decompressBlock(*buffer, stored); err != nil {
@@ -127,24 +104,24 @@ func (d *ledgerDecoder) openBlock(row *ledgerRow, loadedBytes int64) (err error)
 }
 
 func (d *ledgerDecoder) loadStored(row *ledgerRow, loadedBytes int64) error {
-	if err := d.reader.checkExtent(row.block); err != nil {
+	if err := d.reader.checkBlockExtent(row); err != nil {
 		return err
-	} else if row.isStructured() && row.block.sizeBytes > maxStructuredBytes {
-		return newCorruptionError("block at offset %d has %d bytes, the limit is %d", row.block.offset, row.block.sizeBytes, maxStructuredBytes)
 	}
-	pageCount := int(row.block.sizeBytes/pagePayloadBytes) + 2
-	d.stored = slices.Grow(d.stored[:0], int(row.block.sizeBytes))[:row.block.sizeBytes]
-	d.isPageLoaded = append(d.isPageLoaded[:0], make([]bool, pageCount)...)
-	if loadedBytes == 0 {
-		return nil
-	}
-	return d.Load(0, int(loadedBytes))
+	d.pages.reset(d.reader, row.block)
+	return d.pages.Load(0, int(loadedBytes))
 }
 
-// wrapError makes an error of a malformed structured block match ErrCorrupt.
-func (d *ledgerDecoder) wrapError(err error) error {
+func (r *Reader) checkBlockExtent(row *ledgerRow) error {
+	if row.isStructured() && row.block.sizeBytes > maxStructuredBytes {
+		return newCorruptionError("block at offset %d has %d bytes, the limit is %d", row.block.offset, row.block.sizeBytes, maxStructuredBytes)
+	}
+	return r.checkExtent(row.block)
+}
+
+// wrapBlockError makes an error of a malformed structured block match ErrCorrupt.
+func wrapBlockError(block extent, err error) error {
 	if errors.Is(err, ledgercodec.ErrMalformed) {
-		return newCorruptionError("block at offset %d: %w", d.open.offset, err)
+		return newCorruptionError("block at offset %d: %w", block.offset, err)
 	}
 	return err
 }
@@ -171,7 +148,7 @@ func (d *ledgerDecoder) readLedger(row *ledgerRow, sequence chain.Sequence, need
 		d.located, err = d.structured.ListTransactions(&records)
 	}
 	if err != nil {
-		return chain.Ledger{}, d.wrapError(err)
+		return chain.Ledger{}, wrapBlockError(row.block, err)
 	}
 	return newLedger(sequence, &records)
 }

@@ -79,13 +79,13 @@ func (e *EncodedLedgers) addStructuredBlock(decoder *ledgerDecoder, rows []ledge
 	for ; count < len(rows) && addedBytes < targetBytes; count++ {
 		sizes, err := decoder.structured.ReadSizes(first + chain.Sequence(count))
 		if err != nil {
-			return 0, decoder.wrapError(err)
+			return 0, wrapBlockError(rows[0].block, err)
 		}
 		addedBytes, prefixBytes = addedBytes+sizes.MetaBytes, max(prefixBytes, sizes.PrefixBytes)
 	}
 	if rows = rows[:count]; prefixBytes <= max(addedBytes, targetPlainBytes) {
-		if err = decoder.Load(0, prefixBytes); err == nil {
-			e.addBlock(bytes.Clone(decoder.stored[:prefixBytes]), rows)
+		if err = decoder.pages.Load(0, prefixBytes); err == nil {
+			e.addBlock(bytes.Clone(decoder.pages.content[:prefixBytes]), rows)
 		}
 		return addedBytes, err
 	}

@@ -21,35 +21,44 @@ func (r *Reader) newSparseDecoder(span chain.Range) (_ *ledgerDecoder, getRow fu
 	}, nil
 }
 
-// openForExcerpt opens the structured block of row without reading it. An excerpt reads about a dozen pages, each of which
-// names the next. So the disk is asked for all that it may need at once, while the process copies only those that it does.
-func (d *ledgerDecoder) openForExcerpt(row *ledgerRow) error {
-	if err := d.reader.checkExtent(row.block); err != nil {
+// readExcerpt calls read with the structured block of row, of which it loads only what read needs. cache may be nil.
+func (d *ledgerDecoder) readExcerpt(row *ledgerRow, cache *BlockCache, read func(*ledgercodec.Block) error) error {
+	if err := d.reader.checkBlockExtent(row); err != nil {
 		return err
 	}
-	d.reader.prefetchExtent(extent{offset: row.block.offset, sizeBytes: row.getNeededBytes()})
-	return d.openBlock(row, 0)
+	pages := &d.pages
+	if cached := cache.acquire(d.reader, row.block); cached != nil {
+		defer cache.release(cached)
+		pages = &cached.pages
+	} else if pages.reader == nil || pages.block != row.block {
+		d.closeBlock()
+		pages.reset(d.reader, row.block)
+	}
+	pages.prefetch(row.getNeededBytes())
+	block, err := ledgercodec.OpenBlock(pages.content, pages)
+	if err == nil {
+		defer block.Release()
+		err = read(block)
+	}
+	return wrapBlockError(row.block, err)
 }
 
 // ReadExcerpt returns the header and the selected transactions of a ledger, and decodes little else.
-// It returns nil if the ledger is in a plain block, which the caller reads whole.
-func (r *Reader) ReadExcerpt(sequence chain.Sequence, selection *ledgerview.Selection) (*ledgercodec.Excerpt, error) {
+// It returns nil if the ledger is in a plain block, which the caller reads whole. cache may be nil.
+func (r *Reader) ReadExcerpt(sequence chain.Sequence, selection *ledgerview.Selection, cache *BlockCache) (*ledgercodec.Excerpt, error) {
 	decoder, getRow, err := r.newSparseDecoder(chain.Range{First: sequence, Last: sequence})
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.release()
-	row := getRow(sequence)
+	row, excerpt := getRow(sequence), new(ledgercodec.Excerpt)
 	if !row.isStructured() {
 		return nil, nil
-	} else if err := decoder.openForExcerpt(row); err != nil {
-		return nil, err
 	}
-	excerpt, err := decoder.structured.ReadExcerpt(sequence, selection)
-	if err != nil {
-		return nil, decoder.wrapError(err)
-	}
-	return &excerpt, nil
+	return excerpt, decoder.readExcerpt(row, cache, func(block *ledgercodec.Block) (err error) {
+		*excerpt, err = block.ReadExcerpt(sequence, selection)
+		return err
+	})
 }
 
 // VisitMeta calls visit with the ledger of each of sequences, which ascend. Its Transactions may be nil.
@@ -90,15 +99,17 @@ func (s *EntrySelection) ExtractEntries(ledger *chain.Ledger) (map[string][]byte
 }
 
 // VisitFinalEntries calls visit with the entries of each of selections, whose ledgers ascend. decoded is the ledger
-// if it had to be read whole, or else nil. Both are valid only until visit returns.
-func (r *Reader) VisitFinalEntries(selections []EntrySelection, visit func(entries map[string][]byte, decoded *chain.Ledger)) error {
+// if it had to be read whole, or else nil. Both are valid only until visit returns. cache may be nil.
+func (r *Reader) VisitFinalEntries(selections []EntrySelection, cache *BlockCache,
+	visit func(entries map[string][]byte, decoded *chain.Ledger),
+) error {
 	decoder, getRow, err := r.newSparseDecoder(chain.Range{First: selections[0].Ledger, Last: selections[len(selections)-1].Ledger})
 	if err != nil {
 		return err
 	}
 	defer decoder.release()
 	for i := range selections {
-		entries, decoded, err := decoder.readFinalEntries(getRow(selections[i].Ledger), &selections[i])
+		entries, decoded, err := decoder.readFinalEntries(getRow(selections[i].Ledger), &selections[i], cache)
 		if err != nil {
 			return err
 		}
@@ -107,14 +118,16 @@ func (r *Reader) VisitFinalEntries(selections []EntrySelection, visit func(entri
 	return nil
 }
 
-func (d *ledgerDecoder) readFinalEntries(row *ledgerRow, selection *EntrySelection) (map[string][]byte, *chain.Ledger, error) {
+func (d *ledgerDecoder) readFinalEntries(row *ledgerRow, selection *EntrySelection, cache *BlockCache) (
+	map[string][]byte, *chain.Ledger, error,
+) {
 	if row.isStructured() {
-		if err := d.openForExcerpt(row); err != nil {
+		var excerpt ledgercodec.Excerpt
+		if err := d.readExcerpt(row, cache, func(block *ledgercodec.Block) (err error) {
+			excerpt, err = block.ReadAccounts(selection.Ledger, selection.Accounts)
+			return err
+		}); err != nil {
 			return nil, nil, err
-		}
-		excerpt, err := d.structured.ReadAccounts(selection.Ledger, selection.Accounts)
-		if err != nil {
-			return nil, nil, d.wrapError(err)
 		} else if !excerpt.HasUpgrades {
 			entries, err := ledgerview.GetFinalEntriesOfTransactions(excerpt.Transactions, excerpt.Set.SequentialCount, selection.Matches)
 			return entries, nil, err

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"ledgersync/internal/sim/generator"
@@ -36,7 +38,7 @@ func TestLedgersThatTheCodecDoesNotSupportAreStoredPlainly(t *testing.T) {
 	for actual, err := range reader.ReadLedgers(source.GetRange()) {
 		requireNoError(t, err)
 		sequence := actual.Sequence
-		excerpt, err := reader.ReadExcerpt(sequence, &ledgerview.Selection{})
+		excerpt, err := reader.ReadExcerpt(sequence, &ledgerview.Selection{}, nil)
 		isPlain := sequence == large || sequence.Checkpoint() == chain.Sequence(unaligned).Checkpoint()
 		if err != nil || (excerpt == nil) != isPlain || !bytes.Equal(actual.Meta, source.Ledgers[sequence-1].Meta) {
 			t.Fatalf("ledger %d: expected the same meta in a plain block: %t; actual excerpt %v, error %v", sequence, isPlain, excerpt, err)
@@ -68,7 +70,7 @@ func TestFinalEntriesOfAnAccountAreThoseOfTheWholeLedger(t *testing.T) {
 			// A key ends with its owner, its issuer or its pool.
 			selection := segment.EntrySelection{Ledger: ledger.Sequence, Accounts: [][32]byte{[32]byte([]byte(key[len(key)-32:]))}}
 			selection.Matches = func(candidate []byte) bool { return string(candidate) == key }
-			requireNoError(t, reader.VisitFinalEntries([]segment.EntrySelection{selection}, func(actual map[string][]byte, _ *chain.Ledger) {
+			requireNoError(t, reader.VisitFinalEntries([]segment.EntrySelection{selection}, nil, func(actual map[string][]byte, _ *chain.Ledger) {
 				if !reflect.DeepEqual(actual, map[string][]byte{key: expected}) {
 					t.Fatalf("ledger %d, key %x: expected %x, actual %x", ledger.Sequence, key, expected, actual)
 				}
@@ -137,5 +139,49 @@ func TestSmallBucketsOfContractLedgersAreDerived(t *testing.T) {
 		if derivedCount != 5*6-1 {
 			t.Errorf("after a conversion: expected 29 buckets from ledgers, actual %d", derivedCount)
 		}
+	}
+}
+
+type countingFile struct {
+	io.ReaderAt
+	readCount atomic.Int64
+}
+
+func (f *countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.readCount.Add(1)
+	return f.ReaderAt.ReadAt(buffer, offset)
+}
+
+func TestCachedExcerptsEqualUncachedOnesAndReadOnlyTheirRows(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 255, MaxTransactions: 10})
+	content := source.WriteSegment(t, source.GetRange())
+	file := &countingFile{ReaderAt: bytes.NewReader(content)}
+	reader, err := segment.Open(file, int64(len(content)))
+	requireNoError(t, err)
+	// It has room for two of the four blocks.
+	cache, selection := segment.NewBlockCache(2<<20), &ledgerview.Selection{Indexes: []int{0, 2}, MetaScope: ledgerview.MetaOfAll}
+	var group sync.WaitGroup
+	for first := range chain.Sequence(8) {
+		group.Go(func() {
+			for step := range chain.Sequence(255) {
+				sequence := 1 + (first*40+step*7)%255
+				expected, _ := reader.ReadExcerpt(sequence, selection, nil)
+				if actual, err := reader.ReadExcerpt(sequence, selection, cache); err != nil || !reflect.DeepEqual(actual, expected) {
+					t.Errorf("the excerpt of ledger %d differs; error %v", sequence, err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	countReads := func() int64 {
+		file.readCount.Store(0)
+		_, err := reader.ReadExcerpt(100, selection, cache)
+		requireNoError(t, err)
+		return file.readCount.Load()
+	}
+	countReads()
+	cachedCount := countReads()
+	if cache.Clear(); cachedCount != 1 || countReads() < 2 {
+		t.Errorf("expected one read with the cache and more after Clear, actual %d and %d", cachedCount, file.readCount.Load())
 	}
 }

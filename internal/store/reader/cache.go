@@ -10,10 +10,13 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 )
 
 const (
 	cacheShardCount = 8
+	// blockCacheDivisor gives the part of the cache that holds the pages of excerpts.
+	blockCacheDivisor = 8
 	// ledgerOverheadBytes approximates the structures around a cached ledger.
 	ledgerOverheadBytes = 400
 	// transactionOverheadBytes is the size of a ledgerview.Transaction, which a cached ledger may keep.
@@ -28,6 +31,7 @@ const (
 type ledgerCache struct {
 	shardCapacityBytes int64
 	shards             [cacheShardCount]cacheShard
+	blocks             *segment.BlockCache
 	largestLedgerBytes atomic.Int64 // of all that were read
 }
 
@@ -38,7 +42,8 @@ type cacheShard struct {
 }
 
 func newLedgerCache(capacityBytes int64) *ledgerCache {
-	c := &ledgerCache{shardCapacityBytes: capacityBytes / cacheShardCount}
+	blockBytes := capacityBytes / blockCacheDivisor
+	c := &ledgerCache{shardCapacityBytes: (capacityBytes - blockBytes) / cacheShardCount, blocks: segment.NewBlockCache(blockBytes)}
 	for i := range c.shards {
 		c.shards[i].ledgers, _ = simplelru.NewLRU[chain.Sequence, *Ledger](math.MaxInt, nil) // fails only for a size below 1
 	}
@@ -55,6 +60,7 @@ func (c *ledgerCache) get(sequence chain.Sequence) *Ledger {
 
 // ClearCache drops the cached ledgers.
 func (r *Reader) ClearCache() {
+	r.cache.blocks.Clear()
 	for i := range r.cache.shards {
 		shard := &r.cache.shards[i]
 		shard.mutex.Lock()

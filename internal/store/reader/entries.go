@@ -85,7 +85,7 @@ func (e execution) readBalances(request *readBalancesRequest) (*readBalancesRepl
 		for i := 0; i < len(selections) && source.Info().Receipt.Range.Contains(selections[i].Ledger); i++ {
 			held = append(held, selections[i].selectEntries())
 		}
-		return source.VisitFinalEntries(held, func(entries map[string][]byte, decoded *chain.Ledger) {
+		return source.VisitFinalEntries(held, e.reader.cache.blocks, func(entries map[string][]byte, decoded *chain.Ledger) {
 			if decoded != nil {
 				e.reader.cache.recordSize(&Ledger{Ledger: *decoded})
 			}

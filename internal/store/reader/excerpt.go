@@ -34,7 +34,7 @@ func (e execution) readExcerpt(request *readExcerptRequest) (*Excerpt, error) {
 	var stored *ledgercodec.Excerpt
 	if e.reader.cache.get(request.Ledger) == nil {
 		if err := e.segments.ReadInScope(segmentstore.ScopeStitched, request.Ledger, func(source *segment.Reader) (err error) {
-			stored, err = source.ReadExcerpt(request.Ledger, &request.Selection)
+			stored, err = source.ReadExcerpt(request.Ledger, &request.Selection, e.reader.cache.blocks)
 			return err
 		}); err != nil {
 			return nil, err

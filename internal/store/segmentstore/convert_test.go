@@ -11,6 +11,8 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"ledgersync/internal/stellar/chain"
@@ -128,6 +130,62 @@ func testConversionNeedsSpaceForOneSegment(t *testing.T, fixture string) {
 	fileSystem.SetCapacity(usedBytes + int64(s.computeRequiredBytes(largest.SizeBytes)))
 	if count := s.ConvertSegments(t.Context()); count != 3 || s.CountUnconverted() != 0 {
 		t.Fatalf("expected 3 conversions in one pass, actual %d with %d left", count, s.CountUnconverted())
+	}
+}
+
+func TestConversionSurvivesAFullDiskFromEveryOperationOn(t *testing.T) {
+	for failedIndex, hasFailed := int64(0), true; hasFailed; failedIndex++ {
+		fileSystem, identity := loadStoredNode(t, "node-format-2.zip")
+		s := openTestStore(t, fileSystem, identity)
+		expected, _ := checkStore(t, s)
+		var operationCount atomic.Int64
+		fileSystem.SetFault(func(operation, _ string) error {
+			if slices.Contains([]string{"write", "sync", "rename"}, operation) && operationCount.Add(1) > failedIndex {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s.ConvertSegments(t.Context())
+		hasFailed = operationCount.Load() > failedIndex
+		during, _ := checkStore(t, s)
+		fileSystem.SetFault(func(string, string) error { return nil })
+		s.ConvertSegments(t.Context())
+		after, oldCount := checkStore(t, s)
+		names, err := fileSystem.List(s.segmentDirectory)
+		if requireNoError(t, errors.Join(err, s.Close())); !slices.EqualFunc(during, expected, (*chain.Receipt).Equal) ||
+			!slices.EqualFunc(after, expected, (*chain.Receipt).Equal) || oldCount != 0 || len(names) != len(expected) {
+			t.Fatalf("full after %d operations: %d and %d receipts, %d unconverted, files %v", failedIndex, len(during), len(after), oldCount, names)
+		} else if failedIndex == 0 && !hasFailed {
+			t.Fatal("no operation has failed")
+		}
+	}
+}
+
+func TestReplicasOfMixedFormatsRepairEachOther(t *testing.T) {
+	var stores [2]*Store
+	for index := range stores {
+		fileSystem, identity := loadStoredNode(t, "node-format-2.zip")
+		stores[index] = openTestStore(t, fileSystem, identity)
+		defer stores[index].Close()
+	}
+	stores[1].ConvertSegments(t.Context())
+	expected, _ := checkStore(t, stores[0])
+	for target, expectedOldCount := range []int{2, 1} {
+		// Each store receives a copy that it has, and one that it has lost.
+		lost := expected[target].Range
+		stores[target].Delete(lost)
+		for _, ledgers := range []chain.Range{expected[2].Range, lost} {
+			var file bytes.Buffer
+			requireNoError(t, stores[1-target].WriteSegment(ledgers, &file, func(int64) {}))
+			requireNoError(t, stores[target].Put(&file, 0))
+		}
+		actual, oldCount := checkStore(t, stores[target])
+		if !slices.EqualFunc(actual, expected, (*chain.Receipt).Equal) || oldCount != expectedOldCount {
+			t.Fatalf("store %d: expected 3 receipts and %d of format 2, actual %d and %d", target, expectedOldCount, len(actual), oldCount)
+		}
+	}
+	if count := stores[1].ConvertSegments(t.Context()); count != 1 {
+		t.Errorf("expected the conversion of the received copy, actual %d conversions", count)
 	}
 }
 
