@@ -11,6 +11,7 @@ import (
 
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/testutil"
 )
@@ -31,7 +32,9 @@ func (b *growingLedgersBackend) GetLargestLedgerBytes() int64 {
 	return 4 << 20
 }
 
-func (b *growingLedgersBackend) ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error) {
+func (b *growingLedgersBackend) ReadExcerpt(ctx context.Context, sequence chain.Sequence, selection ledgerview.Selection) (
+	*reader.Excerpt, error,
+) {
 	if b.readCount.Add(1) <= b.clientCount {
 		<-b.isGrown
 	} else {
@@ -39,7 +42,7 @@ func (b *growingLedgersBackend) ReadLedger(ctx context.Context, sequence chain.S
 		time.Sleep(5 * time.Millisecond)
 		b.runningCount.Add(-1)
 	}
-	return b.Backend.ReadLedger(ctx, sequence)
+	return b.Backend.ReadExcerpt(ctx, sequence, selection)
 }
 
 func TestHistoryRequestsStayWithinTheBudgetWhenLedgersExceedTheirEstimate(t *testing.T) {
@@ -71,7 +74,7 @@ func TestHistoryRequestsStayWithinTheBudgetWhenLedgersExceedTheirEstimate(t *tes
 	}
 }
 
-// blockingBackend states that its ledgers are large, and blocks the first ReadLedger until release is closed.
+// blockingBackend states that its ledgers are large, and blocks the first ReadExcerpt until release is closed.
 type blockingBackend struct {
 	query.Backend
 	isBlocked atomic.Bool
@@ -80,11 +83,13 @@ type blockingBackend struct {
 
 func (b *blockingBackend) GetLargestLedgerBytes() int64 { return 10 << 20 }
 
-func (b *blockingBackend) ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error) {
+func (b *blockingBackend) ReadExcerpt(ctx context.Context, sequence chain.Sequence, selection ledgerview.Selection) (
+	*reader.Excerpt, error,
+) {
 	if !b.isBlocked.Swap(true) {
 		<-b.release
 	}
-	return b.Backend.ReadLedger(ctx, sequence)
+	return b.Backend.ReadExcerpt(ctx, sequence, selection)
 }
 
 func TestOneRequestForLargeLedgersExcludesNoAccountQuery(t *testing.T) {

@@ -17,7 +17,8 @@ import (
 type Excerpt struct {
 	Header []byte // LedgerHeaderHistoryEntry
 	// Set describes the whole set, without its XDR.
-	Set xdrcursor.TransactionSet
+	Set       xdrcursor.TransactionSet
+	MetaBytes int // of the whole ledger
 	// HasUpgrades is set if changes outside the transactions may affect accounts.
 	HasUpgrades  bool
 	Transactions []ledgerview.Transaction // in apply order
@@ -86,7 +87,7 @@ func (b *Block) selectTransactions(sequence chain.Sequence, matcher *rowMatcher,
 	b.setOutput(b.scratch, d.metaBytes)
 	defer b.keepScratch()
 	b.writeValueAt(d.headerOffset)
-	excerpt := Excerpt{Header: bytes.Clone(b.output), Set: d.getSet(), HasUpgrades: d.flags&flagUpgrades != 0}
+	excerpt := Excerpt{Header: bytes.Clone(b.output), Set: d.getSet(), MetaBytes: d.metaBytes, HasUpgrades: d.flags&flagUpgrades != 0}
 	form := b.selectForm(excerpt.Header)
 	var candidates []candidate
 	for index, current := range b.iterateRows {

@@ -80,14 +80,14 @@ func (r *Reader) GetLargestLedgerBytes() int64 {
 	return max(cmp.Or(r.cache.largestLedgerBytes.Load(), assumedLedgerBytes), cmp.Or(expectedBytes, assumedLedgerBytes))
 }
 
-func (c *ledgerCache) recordSize(ledger *Ledger) {
-	if sizeBytes := max(ledger.GetMemoryBytes(), sharedBlockBytes); sizeBytes > c.largestLedgerBytes.Load() {
+func (c *ledgerCache) recordSize(memoryBytes int64) {
+	if sizeBytes := max(memoryBytes, sharedBlockBytes); sizeBytes > c.largestLedgerBytes.Load() {
 		c.largestLedgerBytes.Store(sizeBytes) // a lost race is corrected by a later read
 	}
 }
 
 func (c *ledgerCache) add(ledger *Ledger) {
-	c.recordSize(ledger)
+	c.recordSize(ledger.GetMemoryBytes())
 	shard := &c.shards[ledger.Sequence%cacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

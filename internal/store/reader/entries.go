@@ -87,7 +87,7 @@ func (e execution) readBalances(request *readBalancesRequest) (*readBalancesRepl
 		}
 		return source.VisitFinalEntries(held, e.reader.cache.blocks, func(entries map[string][]byte, decoded *chain.Ledger) {
 			if decoded != nil {
-				e.reader.cache.recordSize(&Ledger{Ledger: *decoded})
+				e.reader.cache.recordSize((&Ledger{Ledger: *decoded}).GetMemoryBytes())
 			}
 			addVersions(entries)
 		})

@@ -41,6 +41,7 @@ func (e execution) readExcerpt(request *readExcerptRequest) (*Excerpt, error) {
 		}
 	}
 	if stored != nil {
+		e.reader.cache.recordSize(2 * int64(stored.MetaBytes)) // An excerpt of all transactions is decoded and then copied.
 		return newExcerpt(stored.Header, stored.Set.SequentialCount+stored.Set.ParallelCount, stored.Transactions)
 	}
 	ledgers, err := e.readLedgers(&readLedgersRequest{Range: chain.Range{First: request.Ledger, Last: request.Ledger}})
