@@ -49,7 +49,8 @@ func TestHistoryRequestsStayWithinTheBudgetWhenLedgersExceedTheirEstimate(t *tes
 	t.Parallel()
 	backend := &growingLedgersBackend{clientCount: 32, isGrown: make(chan struct{})}
 	// The budget is below the cost of one request for large ledgers, which reads 16 at once.
-	node := startNode(t, nodeOptions{Options: query.Options{MemoryBytes: 64 << 20, RequestTimeout: time.Minute}, wrapBackend: func(inner query.Backend) query.Backend {
+	options := query.Options{MemoryBytes: 64 << 20, RequestTimeout: testutil.WaitTimeout}
+	node := startNode(t, nodeOptions{Options: options, wrapBackend: func(inner query.Backend) query.Backend {
 		backend.Backend = inner
 		return backend
 	}})
