@@ -51,7 +51,7 @@ Three scripts in `reports/` accept the refusals of the strict account files and 
 
 | Script | Mechanism that is gone | What injects the fault now |
 |---|---|---|
-| `admission_retry_blocks_data_disk.py` | The second volume for admission files | A store has one volume. Slow writes of its state file: `storage/slow_store_delays_watermark.py` |
+| `admission_retry_blocks_data_disk.py` | The second volume for admission files | A store has one volume. Slow writes of its state file: `slow_disk` in the simulator |
 | `admission_write_blocks_session.py` | The same | Those writes during a change of leader: `consensus/slow_store_delays_cold_start.py` |
 | `failed_admission_copy_is_resolved.py` | The same | A state file that cannot be written, and stays in status until it can: `identity/new_store_cannot_write_identity.py` |
 | `deleted_admission_copy_stays_in_status.py` | The admission file beside the directory | A new node after an earlier one, under a read-only parent: `identity/predecessor_directory_under_deployed_mounts.py` |
@@ -111,3 +111,55 @@ These promises are narrower, which no script can repair:
 
 `TestMirrorScenarios` has the same cases, sources of trust and checks in the simulator, and now also requires a halt in the log where one is expected. Its 30 s are simulated, so they exclude processor time.
 One of its runs is weaker since a later change: `cached_404_of_the_newest_checkpoint` under a trusted network has a time limit, and no check of blame.
+
+## Scripts that tests have replaced
+
+A script is deleted once a test is seen to fail without its fix. For 115 scripts, one entry of `bugs/` names both the script and Go tests, and a commit adds those. That commit's product code was reverted: in today's code
+where the patch still applied and compiled, which it did for few, and otherwise in the commit itself. A test counts if it then failed, and passed with the fix.
+
+74 scripts were tried before the time ran out, and a test failed for 65. The tests of 6 did not compile without the fix. Those of 3 passed, so they do not cover their bug: `lost_store_disk_halts_repair.py`,
+`slow_readers_without_disk_space.py` and `slow_readers_are_aborted.py`. A script stayed if it shares its entry with more scripts than tests failed, if another script imports it, if it runs an earlier release, or if it injects the fault of a script that was deleted above.
+
+| Deleted script | What fails without the fix | Reverted in |
+|---|---|---|
+| `backups/killed_run_rebuilds_empty_manifest.py` | `TestKilledRunWithoutAnyManifestKeepsTheLedgers` | Today's code |
+| `clones/clone_drops_source_in_last_segment.py` | `TestFollowerReadsExpiredLedgersOfTheLastSegmentFromTheCloneSource` | Its commit |
+| `clones/clone_refuses_source_without_passphrase.py` | `TestNodeWithoutArchiveIsRefusedUnlessItsManifestFailsTransiently` | Its commit |
+| `clones/clone_refuses_starting_source.py` | `TestNodeAtWatermarkZeroIsUsable` | Its commit |
+| `clones/dead_mirror_stalls_restore.py` | `TestCloneSourceRemainsAMirrorUntilThePlannerReleasesIt`, `TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment` | Today's code |
+| `clones/inherited_segment_size.py` | `TestContradictedSegmentSizeIsNeverConfirmed` | Its commit |
+| `clones/restarted_restore_waits_for_state_file.py` | `TestFollowerDoesNotProbeABackupForAStateFile` | Its commit |
+| `clones/restore_stalls_at_digest.py` | `TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment` | Its commit |
+| `clones/restored_follower_waits_for_state_file.py` | `TestFollowerDoesNotWaitForACheckpointThatACloneSourceHas` | Its commit |
+| `commands/check_accepts_mirror_without_buckets.py` | `TestCheckSamplesEveryCategoryThatTheEngineNeeds` | Today's code |
+| `commands/killed_generator_leaves_temporary_files.py` | `TestGenerateRemovesTheTemporaryFilesOfAKilledRun` | Today's code |
+| `commands/restart_ignores_low_trusted_hash.py` | `TestNewLeaderComparesASingleTrustedHashBelowManyCheckpoints` | Its commit |
+| `consensus/leader_cut_off_from_stores.py` | The [simulator's](simulator.md#can-it-fail) kind `one-way` | Today's code |
+| `consensus/restart_after_drain_awaits_running_store.py` | The [simulator's](simulator.md#can-it-fail) kind `drain` | Today's code |
+| `drains/added_unwritable_store_stops_node.py` | `TestAddedStoreThatCannotWriteIsNamedAndStopsNothing` | Its commit |
+| `drains/removal_completes_after_loss_of_copies.py` | `TestPendingRemovalKeepsAStoreThatHasTheLastCopies` | Its commit |
+| `drains/upload_during_store_removal.py` | `TestUploadDuringAStoreRemovalIsNotStitched` | Its commit |
+| `exports/export_hides_lake_with_older_paths.py` | `TestLakeExportRefusesTheOlderPathsOfALakeWithAManifest` | Today's code |
+| `following/fork_is_stitched_below_trusted_hash.py` | `TestWalkStartsAtTheLowestAnchorOfACheckpoint` | Its commit |
+| `following/limited_get_network_blocks_first_start.py` | `TestEndpointThatLimitsOnlyGetNetworkSuppliesAnAnchor` | Its commit |
+| `following/misrouted_endpoint_stops_following.py` | `TestEndpointIsRefusedOnlyWhileItLeadsToAnotherNetwork` | Its commit |
+| `following/present_error_floods_resolved_errors.py` | `TestFailingCopyWithAChangingMessageIsNotResolved`, `TestUnhealthyEndpointWithAChangingMessageIsNotResolved` | Today's code |
+| `following/tip_below_first_checkpoint_stalls.py` | `TestFollowerReportsItsWaitForACheckpointBelowTheWindow`, `TestFollowerUsesAMirrorThatIsAheadOfTheNetwork` | Its commit |
+| `following/wrong_mirror_ends_checkpoint_wait.py` | `TestFollowerReportsItsWaitForACheckpointBelowTheWindow` | Its commit |
+| `identity/foreign_segment_page_is_served.py` | `TestArchiveFileWithAPageOfAnotherChainIsReadFromAReplica` | Its commit |
+| `limits/balance_uploads_abort_each_other.py` | `TestSmallBodiesWithoutALengthDoNotAbortEachOther` | Its commit |
+| `meta/provenance_ends_during_repair.py` | `TestProvenanceReachesTheWatermarkDuringARepair` | Its commit |
+| `meta/trusted_segment_is_unrepairable.py` | `TestTrustedCopyWithAWrongStateIsSelectedBesideAProvenOne` | Today's code |
+| `mirrors/trickling_probe_blocks_failover.py` | `TestMirrorThatWasDemotedByAnOutageRelievesASlowOne` | Its commit |
+| `mirrors/worker_write_error_floods_resolved_errors.py` | `TestLocalErrorWithAChangingMessageIsOneErrorForEachWorker` | Its commit |
+| `queries/archived_entry_served_as_deleted.py` | `TestArchivedEntryIsCreatedOnlyAfterItsRestoration` | Today's code |
+| `queries/backfilled_payout_halts_sync.py` | `TestBackfilledMintsAreToldFromTransfersOfTheIssuer` | Today's code |
+| `queries/fee_bump_fee_ignores_refund.py` | `TestFeeOfAFeeBumpIsNetOfItsRefund` | Today's code |
+| `queries/reconciliation_event_at_upgrade.py` | `TestEventsAreRecoveredInTheLedgerOfAVersionUpgrade`, `TestLumensCreatedInTheUpgradeToProtocol8HaveAMintEvent` | Its commit |
+| `reports/long_output_name.py` | `TestOutputMayHaveTheLongestFileName` | Its commit |
+| `reports/output_loses_owner.py` | `TestOutputKeepsItsOwnerAndGroup` | Its commit |
+| `reports/zero_padded_ledger_is_octal.py` | `TestZeroPaddedIntegerFlagsAreDecimal` | Its commit |
+| `storage/bucket_index_two_bits.py` | `TestFlippedIndexBitOfAnOpenFileNeverHidesAnEntry`, `TestMergeDoesNotCopyADamagedTag`, `TestZeroedOrMisplacedIndexPageNeverHidesAnEntry` | Today's code |
+| `storage/copied_segments_are_not_synced.py` | `TestFilesCopiedBeforeOpenSurviveAPowerLoss` | Its commit |
+| `storage/restart_syncs_every_recent_segment.py` | `TestSegmentsAreSyncedConcurrentlyAtOpen` | Today's code |
+| `storage/store_write_error_floods_resolved_errors.py` | `TestFailedRenamesOfSegmentsHaveOneMessage` | Today's code |
