@@ -46,3 +46,17 @@ The tests of `datalake` stay in real time, except one. They decode batches, and 
 
 2,136 lines were longer than 140 columns, and 37 functions had a cyclomatic complexity above 20. Setting `new-from-rev` in `.golangci.yml` would have exempted old lines from every linter,
 so the two limits have their own file. A baseline of the old lines would work without history, but is a file of 2,136 entries that every change edits. A checkout without the base commit skips the two limits, and says so.
+
+## A second search for tests that depend on time
+
+A variant of `scripts/pause-process` stopped each test for 30 to 500 ms after every 10 to 150 ms, at a load of 70 to 220. About 30 packages outside the consensus, the coordinator and the store ran up to three times each.
+The tests of 12 packages with bubbles also ran with the [overlay's](replayable-runs.md) random order of goroutines, with three or four seeds each. That found no failure. The coordinator's tests did not finish in 400 s on one thread.
+
+| Test | Found by | Cause | Change |
+|---|---|---|---|
+| `TestHistoryRequestsStayWithinTheBudgetWhenLedgersExceedTheirEstimate` | The pauses, twice | Its 32 requests run in turn, and the last waited for over a minute | Its timeout is `testutil.WaitTimeout`, which is longer under the race detector. Without that it is still a minute |
+| Three tests of `datalake` that count requests by source | Reading | A hedge on a busy machine changes the counts. One tried five times | In a bubble, with one attempt |
+| `TestScanSlowsDownAfter429` | Reading | It bounds the share of refused requests | In a bubble |
+| `TestDownloadsAreRefusedWhileOthersHoldTheMemory` | Reading | A request timeout of 100 ms | In a bubble |
+
+The tests of `objectstore`, `backup` and `platform` stay in real time. Those that were read wait for a condition, or can only pass more easily on a slow machine.

@@ -42,7 +42,15 @@ The three random streams are derived anew for each holder, and maps read theirs 
 
 A run's hash covers the time and bytes of every network write and log record. The replay has another directory, a full cache, `GOGC=70` instead of 300, and the debug log.
 
-REPLAYS
+| Comparison | Runs | Different hashes |
+|---|---|---|
+| Seeds 1 to 5 of 15 kinds, and `scenarios/simulated/` | 84 | 0 |
+| Seeds 1 to 3, after zones and Horizon's routes had landed, at a load of 140 | 48 | 0 |
+| The same 48 on two cores, on tmpfs, with another umask and descriptor limit | 48 | 0 |
+| Ten scenario files of full size, and seed 1 | 26 | 0 |
+| Seeds 1 to 3 of 17 kinds, after the new segment format | 51 | 0 |
+
+All of these ran on one machine, so equality on another rests on the list above.
 
 ## Cost
 

@@ -52,8 +52,7 @@ func Build(ctx context.Context, outputDirectory string) (binaryPath string, err 
 		return "", err
 	}
 	binaryPath = filepath.Join(outputDirectory, "replayable.test")
-	// The compilers must not delay tests that run in real time beside this one.
-	command := exec.CommandContext(ctx, "nice", "-n", "19", filepath.Join(root, "bin", "go"), "test", "-c", "-vet=off", "-trimpath",
+	command := exec.CommandContext(ctx, filepath.Join(root, "bin", "go"), "test", "-c", "-vet=off", "-trimpath",
 		"-ldflags=-w", fmt.Sprint("-race=", hasRaceDetector()), "-overlay", overlayPath, "-o", binaryPath)
 	command.Env = append(os.Environ(), "GOROOT="+root, "GOTOOLCHAIN=local", "GOFLAGS=-buildvcs=false")
 	if !hasRaceDetector() {
