@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/creachadair/jrpc2"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
@@ -22,7 +24,17 @@ type rpcMethod struct {
 	needsMeta bool
 }
 
+// listRPCMethods returns the sorted names of the methods that the node serves. init sets it, since one of rpcMethods calls it.
+var listRPCMethods func(hasMeta bool) []string
+
+func init() {
+	listRPCMethods = func(hasMeta bool) []string {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(rpcMethods)), func(name string) bool { return rpcMethods[name].needsMeta && !hasMeta })
+	}
+}
+
 var rpcMethods = map[string]rpcMethod{
+	rpc.QueryEventsMethodName:      {writePage: (*Handler).writeEventQuery, listName: "events", cost: costOfLedger, needsMeta: true},
 	rpc.GetHealthMethodName:        {call: bindParameters((*Handler).getRPCHealth)},
 	rpc.GetNetworkMethodName:       {call: bindParameters((*Handler).getRPCNetwork), cost: costOfLedger},
 	rpc.GetVersionInfoMethodName:   {call: bindParameters((*Handler).getRPCVersionInfo), cost: costOfLedger},

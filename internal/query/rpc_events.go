@@ -32,8 +32,8 @@ var eventTypeNames = rpc.GetEventTypeFromEventTypeXDR()
 // ledgerEvent is a contract, classic or fee event with its Stellar RPC identifier.
 type ledgerEvent struct {
 	xdr.ContractEvent
-	id              rpc.Cursor
-	transactionHash chain.Hash
+	id          rpc.Cursor
+	transaction *ledgerview.Transaction
 }
 
 func listEvents(transaction *ledgerview.Transaction, protocolVersion uint32, networkID chain.Hash) (events movement.Events, err error) {
@@ -59,11 +59,11 @@ func listLedgerEvents(ledger *reader.Ledger, networkID chain.Hash) (events []led
 		return nil, err
 	}
 	counts := map[rpc.Cursor]uint32{}
-	addEvent := func(event *xdr.ContractEvent, transactionHash chain.Hash, transactionOrder, operationIndex uint32) {
+	addEvent := func(event *xdr.ContractEvent, transaction *ledgerview.Transaction, transactionOrder, operationIndex uint32) {
 		id := rpc.Cursor{Ledger: uint32(ledger.Sequence), Tx: transactionOrder, Op: operationIndex}
 		eventIndex := counts[id]
 		counts[id], id.Event = eventIndex+1, eventIndex
-		events = append(events, ledgerEvent{*event, id, transactionHash})
+		events = append(events, ledgerEvent{*event, id, transaction})
 	}
 	for transactionIndex := range transactions {
 		transaction, order := &transactions[transactionIndex], uint32(transactionIndex+1)
@@ -74,16 +74,16 @@ func listLedgerEvents(ledger *reader.Ledger, networkID chain.Hash) (events []led
 		for _, fee := range own.Transaction {
 			switch fee.Stage {
 			case xdr.TransactionEventStageTransactionEventStageBeforeAllTxs:
-				addEvent(&fee.Event, transaction.Hash, 0, 0)
+				addEvent(&fee.Event, transaction, 0, 0)
 			case xdr.TransactionEventStageTransactionEventStageAfterTx:
-				addEvent(&fee.Event, transaction.Hash, order, toid.OperationMask)
+				addEvent(&fee.Event, transaction, order, toid.OperationMask)
 			default:
-				addEvent(&fee.Event, transaction.Hash, toid.TransactionMask, 0)
+				addEvent(&fee.Event, transaction, toid.TransactionMask, 0)
 			}
 		}
 		for operationIndex, list := range own.Operations {
 			for eventIndex := range list {
-				addEvent(&list[eventIndex], transaction.Hash, order, uint32(operationIndex))
+				addEvent(&list[eventIndex], transaction, order, uint32(operationIndex))
 			}
 		}
 	}
@@ -92,9 +92,10 @@ func listLedgerEvents(ledger *reader.Ledger, networkID chain.Hash) (events []led
 }
 
 // selectEventLedgers returns a set that includes each ledger with an event that passes filters, which are valid.
-func (h *Handler) selectEventLedgers(filters []rpc.EventFilter, networkID chain.Hash) (ledgerSet, error) {
+func (h *Handler) selectEventLedgers(filters []rpc.EventFilter, networkID chain.Hash, order index.Order) (ledgerSet, error) {
+	sets := h.newKeySets(order)
 	// Each ledger with a transaction has a fee event.
-	withEvents := h.newKeyUnion(index.NewContractKey(ledgerview.NativeAsset.ComputeContractID(networkID)))
+	withEvents := sets.newUnion(index.NewContractKey(ledgerview.NativeAsset.ComputeContractID(networkID)))
 	if len(filters) == 0 {
 		return withEvents, nil
 	}
@@ -110,7 +111,7 @@ func (h *Handler) selectEventLedgers(filters []rpc.EventFilter, networkID chain.
 		}
 		conditions := intersectionSet{withEvents}
 		if len(contractKeys) > 0 {
-			conditions = intersectionSet{h.newKeyUnion(contractKeys...)}
+			conditions = intersectionSet{sets.newUnion(contractKeys...)}
 		}
 		var anyPattern unionSet
 		for _, pattern := range filter.Topics {
@@ -127,7 +128,7 @@ func (h *Handler) selectEventLedgers(filters []rpc.EventFilter, networkID chain.
 				if err != nil {
 					return nil, err
 				}
-				allTopics = append(allTopics, h.newKeyUnion(keys...))
+				allTopics = append(allTopics, sets.newUnion(keys...))
 			}
 			anyPattern = append(anyPattern, allTopics)
 		}
@@ -139,13 +140,14 @@ func (h *Handler) selectEventLedgers(filters []rpc.EventFilter, networkID chain.
 	return anyFilter, nil
 }
 
-// eventSearch writes one page of getEvents.
+// eventSearch writes one page of getEvents or queryEvents.
 type eventSearch struct {
 	page      *rpcPage
 	formatter *xdrFormatter
 	matcher   rpc.EventMatcher
 	networkID chain.Hash
-	// cursor is the identifier up to which all events have been examined.
+	order     index.Order
+	// cursor is the identifier up to which, in order, all events have been examined.
 	cursor rpc.Cursor
 }
 
@@ -190,14 +192,7 @@ func (h *Handler) writeRPCEvents(ctx context.Context, request *rpc.GetEventsRequ
 	if request.EndLedger != 0 {
 		ledgers.Last = min(ledgers.Last, chain.Sequence(request.EndLedger-1))
 	}
-	if search.networkID, err = h.getNetworkID(); err != nil {
-		return err
-	}
-	candidates, err := h.selectEventLedgers(request.Filters, search.networkID)
-	if err != nil {
-		return err
-	}
-	err = h.searchEvents(ctx, search, candidates, ledgers)
+	err = h.searchEvents(ctx, search, request.Filters, ledgers)
 	return page.finish(ctx, rpc.GetEventsResponse{
 		Events: []rpc.EventInfo{}, Cursor: search.cursor.String(),
 		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
@@ -206,15 +201,22 @@ func (h *Handler) writeRPCEvents(ctx context.Context, request *rpc.GetEventsRequ
 
 // searchEvents ends with the range, with a full page, or after half of the request
 // timeout, so that a long search without a match still returns its progress.
-func (h *Handler) searchEvents(ctx context.Context, search *eventSearch, candidates ledgerSet, remaining chain.Range) error {
-	deadline := time.Now().Add(h.options.RequestTimeout / 2)
+func (h *Handler) searchEvents(ctx context.Context, search *eventSearch, filters []rpc.EventFilter, ledgers chain.Range) (err error) {
+	if search.networkID, err = h.getNetworkID(); err != nil {
+		return err
+	}
+	candidates, err := h.selectEventLedgers(filters, search.networkID, search.order)
+	if err != nil {
+		return err
+	}
+	remaining, deadline := getPositions(ledgers, search.order), time.Now().Add(h.options.RequestTimeout/2)
 	for remaining.Count() > 0 && (search.page.writer.isSkipping || time.Now().Before(deadline)) {
 		next, err := candidates.seek(ctx, remaining)
 		if err != nil {
 			return err
 		}
 		if next == remaining.First {
-			ledger, err := h.readLedger(ctx, next)
+			ledger, err := h.readLedger(ctx, getPosition(next, search.order))
 			if err != nil {
 				return err
 			}
@@ -223,9 +225,31 @@ func (h *Handler) searchEvents(ctx context.Context, search *eventSearch, candida
 			}
 			next++
 		}
-		remaining.First, search.cursor = next, getLedgerEndCursor(next-1)
+		remaining.First = next
+		search.cursor = search.getEndOfLedger(getPosition(next-1, search.order))
 	}
 	return nil
+}
+
+// getEndOfLedger returns the cursor at which all events of a ledger have been examined.
+func (s *eventSearch) getEndOfLedger(ledger chain.Sequence) rpc.Cursor {
+	if s.order == index.Descending {
+		return rpc.Cursor{Ledger: uint32(ledger)}
+	}
+	return getLedgerEndCursor(ledger)
+}
+
+func (s *eventSearch) isExamined(id rpc.Cursor) bool {
+	if s.order == index.Descending {
+		return id.Cmp(s.cursor) >= 0
+	}
+	return id.Cmp(s.cursor) <= 0
+}
+
+// rpcEvent has the field that Stellar RPC 30.1 adds to the SDK's type.
+type rpcEvent struct {
+	rpc.EventInfo
+	InnerHash chain.Hash `json:"innerTxHash,omitzero"`
 }
 
 // writeMatches writes the matching events of a ledger that follow the cursor. It reports whether the page takes more.
@@ -234,12 +258,15 @@ func (s *eventSearch) writeMatches(ledger *reader.Ledger) (hasRoom bool, err err
 	if err != nil {
 		return false, err
 	}
+	if s.order == index.Descending {
+		slices.Reverse(events)
+	}
 	for _, event := range events {
 		var contractID []byte
 		if event.ContractId != nil {
 			contractID = event.ContractId[:]
 		}
-		if event.id.Cmp(s.cursor) <= 0 || !s.matcher.MatchesTypeAndContract(event.Type, contractID) {
+		if s.isExamined(event.id) || !s.matcher.MatchesTypeAndContract(event.Type, contractID) {
 			continue
 		}
 		topics := encodeAll(s.formatter, event.Body.V0.Topics)
@@ -248,7 +275,7 @@ func (s *eventSearch) writeMatches(ledger *reader.Ledger) (hasRoom bool, err err
 		}
 		info := rpc.EventInfo{
 			EventType: eventTypeNames[event.Type], Ledger: int32(ledger.Sequence), LedgerClosedAt: formatTime(ledger.CloseTime),
-			ID: event.id.String(), OpIndex: event.id.Op, TxIndex: event.id.Tx, TransactionHash: event.transactionHash.String(),
+			ID: event.id.String(), OpIndex: event.id.Op, TxIndex: event.id.Tx, TransactionHash: event.transaction.Hash.String(),
 		}
 		if contractID != nil {
 			info.ContractID = strkey.MustEncode(strkey.VersionByteContract, contractID)
@@ -259,7 +286,7 @@ func (s *eventSearch) writeMatches(ledger *reader.Ledger) (hasRoom bool, err err
 			return false, s.formatter.err
 		}
 		s.cursor = event.id
-		if !s.page.addItem(s.cursor, &info) {
+		if !s.page.addItem(s.cursor, &rpcEvent{info, event.transaction.InnerHash}) {
 			return false, nil
 		}
 	}

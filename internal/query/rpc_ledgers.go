@@ -73,12 +73,32 @@ func (h *Handler) getRPCNetwork(ctx context.Context, _ *rpc.GetNetworkRequest) (
 	return rpc.GetNetworkResponse{Passphrase: identity.Passphrase, ProtocolVersion: int(header.Version)}, err
 }
 
+// rpcVersionInfo has the fields that Stellar RPC 30.1 adds to the SDK's type.
+type rpcVersionInfo struct {
+	rpc.GetVersionInfoResponse
+	Methods   []string       `json:"methods"`
+	Limits    map[string]any `json:"limits"`
+	Retention map[string]any `json:"retention"`
+}
+
+var rpcLimits = map[string]any{
+	"maxBatchSize":                maxBatchRequests,
+	rpc.GetEventsMethodName:       map[string]any{"maxLimit": maxEventPageSize},
+	rpc.GetLedgersMethodName:      map[string]any{"maxLimit": maxPageSize},
+	rpc.GetTransactionsMethodName: map[string]any{"maxLimit": maxPageSize},
+	rpc.QueryEventsMethodName: map[string]any{
+		"termBudget": rpc.QueryEventsDefaultTermBudget, "maxFilters": rpc.QueryEventsDefaultMaxFilters, "maxLimit": rpc.QueryEventsMaxLimit,
+	},
+}
+
 func (h *Handler) getRPCVersionInfo(ctx context.Context, _ *rpc.GetVersionInfoRequest) (any, error) {
 	_, header, err := h.readLatestLedger(ctx)
 	build := buildinfo.GetInfo()
-	return rpc.GetVersionInfoResponse{
+	response := rpc.GetVersionInfoResponse{
 		Version: "ledgersync " + build.Version, CommitHash: build.Commit, BuildTimestamp: build.CommitTime, ProtocolVersion: header.Version,
-	}, err
+	}
+	methods := listRPCMethods(h.requireMeta(rpc.GetVersionInfoMethodName) == nil)
+	return &rpcVersionInfo{response, methods, rpcLimits, map[string]any{"keeps": "all", "fromLedger": oldestLedger}}, err
 }
 
 func (h *Handler) getRPCLatestLedger(ctx context.Context, _ *rpc.GetLatestLedgerRequest) (any, error) {

@@ -61,9 +61,27 @@ func describeRPCTransaction(transaction *reader.Transaction, networkID chain.Has
 	return details, err
 }
 
+// feeBumpHashes has the fields that Stellar RPC 30.1 adds to the SDK's types of a transaction.
+type feeBumpHashes struct {
+	Outer chain.Hash `json:"feeBumpTxHash,omitzero"`
+	Inner chain.Hash `json:"innerTxHash,omitzero"`
+}
+
+func getFeeBumpHashes(transaction *reader.Transaction) feeBumpHashes {
+	if transaction == nil || xdr.TransactionEnvelopeView(transaction.Envelope).MustType() != xdr.EnvelopeTypeEnvelopeTypeTxFeeBump {
+		return feeBumpHashes{}
+	}
+	return feeBumpHashes{transaction.Hash, transaction.InnerHash}
+}
+
+type rpcTransactionInfo struct {
+	rpc.TransactionInfo
+	feeBumpHashes
+}
+
 // rpcTransactionItem omits the events, which the page writes.
 type rpcTransactionItem struct {
-	rpc.TransactionInfo
+	rpcTransactionInfo
 	Events *struct{} `json:"events,omitempty"`
 }
 
@@ -72,7 +90,8 @@ type rpcTransactionItem struct {
 func makeTransactionItem(ledger *reader.Ledger, transaction *reader.Transaction, networkID chain.Hash, formatter *xdrFormatter) (any, []itemField, error) {
 	if formatter.isJSON {
 		details, err := describeRPCTransaction(transaction, networkID, formatter)
-		return &rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime}, nil, err
+		info := rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime}
+		return &rpcTransactionInfo{info, getFeeBumpHashes(transaction)}, nil, err
 	}
 	meta, err := transaction.GetCoreMeta()
 	if err != nil {
@@ -85,7 +104,8 @@ func makeTransactionItem(ledger *reader.Ledger, transaction *reader.Transaction,
 		}
 		return jsonreply.Marshal(&events)
 	})
-	return &rpcTransactionItem{TransactionInfo: rpc.TransactionInfo{TransactionDetails: summarizeRPCTransaction(transaction), LedgerCloseTime: ledger.CloseTime}},
+	info := rpc.TransactionInfo{TransactionDetails: summarizeRPCTransaction(transaction), LedgerCloseTime: ledger.CloseTime}
+	return &rpcTransactionItem{rpcTransactionInfo: rpcTransactionInfo{info, getFeeBumpHashes(transaction)}},
 		[]itemField{
 			{name: "envelopeXdr", value: transaction.Envelope}, {name: "resultXdr", value: transaction.Result},
 			{name: "resultMetaXdr", value: meta}, {name: "events", value: events, isJSON: true},
@@ -134,7 +154,10 @@ func (h *Handler) getRPCTransaction(ctx context.Context, request *rpc.GetTransac
 		return nil, err
 	}
 	response.TransactionHash = request.Hash // as Stellar RPC does, also for the inner hash of a fee bump
-	return response, nil
+	return &struct {
+		*rpc.GetTransactionResponse
+		feeBumpHashes
+	}{response, getFeeBumpHashes(transaction)}, nil
 }
 
 func (h *Handler) writeRPCTransactions(ctx context.Context, request *rpc.GetTransactionsRequest, page *rpcPage) error {
