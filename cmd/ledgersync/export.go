@@ -64,6 +64,8 @@ It exits 1 and names each existing object whose meta contradicts the node's.`,
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "`number` of files in flight (default: twice the cores, at most 64)")
 	command.Flags().BoolVar(&options.AcceptsClearedMerges, "accept-cleared-merges", false, "write state files without the pending merges that a node with --engine none lacks")
 	command.Flags().StringVar(&format.name, "format", formatArchive, "`format`: archive, or data-lake for SEP-54")
+	command.Flags().BoolVar(&options.HasClassicEvents, "classic-events", false,
+		"add fee and classic events to the meta of a data lake, as Galexie does")
 	command.Flags().Uint32Var(&format.layout.LedgersPerBatch, "ledgers-per-batch", 0, "`number` of ledgers in an object of a new data lake (default 1)")
 	command.Flags().Uint32Var(&format.layout.BatchesPerPartition, "batches-per-partition", 0, "`number` of objects in a directory of a new data lake (default 64000)")
 	return command
@@ -72,6 +74,9 @@ It exits 1 and names each existing object whose meta contradicts the node's.`,
 func runExport(command *cobra.Command, node *nodeFlags, options export.Options, format exportFormat) error {
 	if err := cmp.Or(format.validate(), rejectZeroCounts(command, "ledgers-per-batch", "batches-per-partition")); err != nil {
 		return err
+	}
+	if options.HasClassicEvents && format.name != formatDataLake {
+		return newUsageError("--classic-events needs --format %s", formatDataLake)
 	}
 	if options.Directory == "" {
 		return newUsageError("--output is required; set it to the directory of the archive")

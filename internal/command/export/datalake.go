@@ -22,6 +22,7 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/nodeclient"
 )
@@ -195,7 +196,8 @@ func (e *lakeExporter) exportLakeGroup(ctx context.Context, ledgers chain.Range)
 	if err := e.readMeta(ctx, &digests, ledgers.First-1, func([]byte) {}); err != nil {
 		return err
 	}
-	if !e.keepIfComplete(ctx, digests, ledgers, top.ContentDigest) {
+	// The content digest does not cover added events, so such objects are compared with the node's.
+	if e.options.HasClassicEvents || !e.keepIfComplete(ctx, digests, ledgers, top.ContentDigest) {
 		err = e.writeObjects(ctx, digests, ledgers, top.ContentDigest)
 	}
 	if err == nil {
@@ -258,16 +260,45 @@ func isCanonicalFormOf(meta, coreMeta []byte) bool {
 	return err == nil && bytes.Equal(converted, coreMeta)
 }
 
-// compareObject reports whether existing, the records of the batch at first, is an earlier release's form of content, the node's
-// object. Otherwise it counts them as kept or as wrong.
-func (e *lakeExporter) compareObject(first chain.Sequence, existing [][]byte, content []byte) (isOutdated bool, _ error) {
-	expected, err := sep54.DecodeBatch(bytes.NewReader(content), e.config.GetBatchRange(first))
+// lakeObject is an encoded batch.
+type lakeObject struct {
+	first chain.Sequence
+	// plain has the node's meta. content also has the classic events, if those are exported.
+	plain, content []byte
+	metadata       map[string]string
+}
+
+func (e *lakeExporter) encodeObject(first chain.Sequence, records [][]byte) (object lakeObject, err error) {
+	object = lakeObject{first: first, plain: sep54.EncodeBatch(first, records)}
+	object.content = object.plain
+	if e.options.HasClassicEvents {
+		extended := make([][]byte, len(records))
+		for index, record := range records {
+			if extended[index], err = movement.AddEvents(record, archive.ComputeNetworkID(e.config.NetworkPassphrase)); err != nil {
+				return object, fmt.Errorf("add the events of ledger %d: %w", first+chain.Sequence(index), err)
+			}
+		}
+		object.content = sep54.EncodeBatch(first, extended)
+	}
+	object.metadata, err = e.config.GetObjectMetadata(records, e.writerVersion)
+	return object, err
+}
+
+// compareObject reports whether the records existing are an earlier release's form of object, or that object without its events.
+// Otherwise it counts them as kept or as wrong.
+func (e *lakeExporter) compareObject(existing [][]byte, object *lakeObject) (isOutdated bool, _ error) {
+	first := object.first
+	expected, err := sep54.DecodeBatch(bytes.NewReader(object.plain), e.config.GetBatchRange(first))
+	exported := expected
+	if err == nil && e.options.HasClassicEvents {
+		exported, err = sep54.DecodeBatch(bytes.NewReader(object.content), e.config.GetBatchRange(first))
+	}
 	switch {
 	case err != nil:
 		return false, err
-	case slices.EqualFunc(existing, expected, bytes.Equal):
+	case slices.EqualFunc(existing, exported, bytes.Equal):
 		e.countKept()
-	case slices.EqualFunc(existing, expected, isCanonicalFormOf):
+	case slices.EqualFunc(existing, expected, bytes.Equal), slices.EqualFunc(existing, expected, isCanonicalFormOf):
 		return true, nil
 	case slices.EqualFunc(existing, expected, matchMeta):
 		e.countKept()
@@ -286,23 +317,18 @@ func (e *lakeExporter) countWrong(first chain.Sequence) {
 }
 
 func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, ledgers chain.Range, expected chain.Hash) error {
-	type object struct {
-		first    chain.Sequence
-		content  []byte
-		metadata map[string]string
-	}
-	var objects []object
+	var objects []lakeObject
 	var records [][]byte
-	var metadataError error
+	var encodingError error
 	err := e.readMeta(ctx, &digests, ledgers.Last, func(meta []byte) {
 		records = append(records, meta)
 		if batch := e.config.GetBatchRange(digests.next - 1); len(records) == batch.Count() {
-			metadata, err := e.config.GetObjectMetadata(records, e.writerVersion)
-			metadataError = cmp.Or(metadataError, err)
-			objects, records = append(objects, object{batch.First, sep54.EncodeBatch(batch.First, records), metadata}), records[:0]
+			object, err := e.encodeObject(batch.First, records)
+			encodingError = cmp.Or(encodingError, err)
+			objects, records = append(objects, object), records[:0]
 		}
 	})
-	if err = cmp.Or(err, metadataError); err != nil {
+	if err = cmp.Or(err, encodingError); err != nil {
 		return err
 	}
 	if digests.content != expected {
@@ -312,7 +338,7 @@ func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, le
 		path := e.config.GetPath(current.first)
 		// An intact object may be another writer's, with events that the node does not store, or right where the node's meta is not proven.
 		if existing, err := e.readObject(ctx, current.first); err == nil {
-			isOutdated, err := e.compareObject(current.first, existing, current.content)
+			isOutdated, err := e.compareObject(existing, &current)
 			if err != nil {
 				return err
 			}

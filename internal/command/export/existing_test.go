@@ -16,6 +16,7 @@ import (
 
 	"ledgersync/internal/command/export"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -247,4 +248,28 @@ func TestExportToS3ExcludesAnotherChainBeforeItsFirstFile(t *testing.T) {
 		serveFiles(files)(writer, request)
 	}), location)
 	requireNoError(t, err)
+}
+
+func TestClassicEventsReplaceAPlainLakeAndAreThenKept(t *testing.T) {
+	source, directory := newChain(t, 1, 127), t.TempDir()
+	parameters := generatortest.NewPublicParameters(127, 3)
+	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
+	requireNoError(t, err)
+	defer stream.Close()
+	for index := range source.Ledgers { // Events need meta that agrees with the results.
+		closed, err := stream.CloseLedger(t.Context())
+		requireNoError(t, err)
+		closed.Snapshot.Release()
+		source.Ledgers[index] = closed.Ledger
+	}
+	status := source.NewStatus(source.GetRange().Last)
+	status.Identity.Passphrase = generator.GetPassphrase(parameters)
+	client := source.StartNode(t, status, serveMeta(source))
+	for index, test := range []struct{ hasClassicEvents, isWritten bool }{{false, true}, {true, true}, {true, false}, {false, false}} {
+		options := export.Options{Directory: directory, HasClassicEvents: test.hasClassicEvents}
+		summary, err := export.RunDataLake(t.Context(), client, options, export.LakeLayout{LedgersPerBatch: 8})
+		if requireNoError(t, err); (summary.FilesWritten > 0) != test.isWritten {
+			t.Errorf("export %d, %+v: actual %+v", index, test, summary)
+		}
+	}
 }

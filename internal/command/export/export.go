@@ -46,6 +46,8 @@ type Options struct {
 	Concurrency int
 	// AcceptsClearedMerges permits state files without the pending merges that a node with the engine none lacks.
 	AcceptsClearedMerges bool
+	// HasClassicEvents adds the fee and classic events of CAP-67 to the meta of a data lake.
+	HasClassicEvents bool
 	// Progress, if not nil, receives the totals after each checkpoint. Calls do not overlap.
 	Progress func(Summary)
 }
