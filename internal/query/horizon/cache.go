@@ -67,7 +67,8 @@ func (c *Cache) GetLedger(selection *Selection, sequence chain.Sequence) *Ledger
 	return &Ledger{Sequence: sequence, isCached: true, cachedRecords: records}
 }
 
-// AddRecords takes all that ledger.ListRecords has yielded for selection. It ignores them if the IDs of selection omit a part of the ledger.
+// AddRecords takes all that ledger.ListRecords has yielded for selection.
+// It ignores them if the IDs of selection omit a part of the ledger.
 func (c *Cache) AddRecords(selection *Selection, ledger *Ledger, records []*Record) {
 	key, isCacheable := getCacheKey(selection, ledger.Sequence)
 	isWhole := selection.IDs.contains(NewLedgerID(ledger.Sequence)) && selection.IDs.contains(NewLedgerEndID(ledger.Sequence))

@@ -29,7 +29,8 @@ func TestCacheKeepsOnlyWholeLedgersWithinItsCapacity(t *testing.T) {
 	ascending.IsDescending = false
 	ascending.Advance(NewTransactionID(6, 0) + 1)
 	var actual []ID
-	for record := range cache.GetLedger(&ascending, 6).ListRecords(ascending) {
+	for record, err := range cache.GetLedger(&ascending, 6).ListRecords(ascending) {
+		requireNoError(t, err)
 		actual = append(actual, record.ID-NewTransactionID(6, 0))
 	}
 	if expected := []ID{2, 3}; !slices.Equal(expected, actual) {
