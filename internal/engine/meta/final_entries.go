@@ -22,13 +22,19 @@ func isUnrecordedSetting(key []byte) bool {
 
 // checkFinalEntries requires that queries derive from meta, the canonical form of what c has applied, the values that the bucket list hash proves.
 func (c *changeSet) checkFinalEntries(meta []byte) error {
-	served, err := listFinalEntries(meta)
+	served := make([]ledgerview.FinalEntry, len(c.entries))
+	err := ledgerview.FillFinalEntries(meta, func(key []byte) *ledgerview.FinalEntry {
+		if index, isTracked := c.indexes[string(key)]; isTracked && !isUnrecordedSetting(key) {
+			return &served[index]
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
 	for index := range c.entries {
 		entry := &c.entries[index]
-		if value, isServed := served[string(entry.key)]; isServed && !bytes.Equal(value, entry.value) {
+		if served[index].IsChanged && !bytes.Equal(served[index].Value, entry.value) {
 			return newChangeError(entry.key, "its final value in the meta differs from the state after the ledger")
 		}
 	}

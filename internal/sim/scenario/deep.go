@@ -17,7 +17,8 @@ func (f NoGoodCopy) IsHalting() bool {
 
 // HasRemoteLevel reports whether the chunks leave deep levels to the stores.
 func (c *Cluster) HasRemoteLevel() bool {
-	return c.RemoteLevel >= bucketlist.MinDeepLevel && c.RemoteLevel < bucketlist.LevelCount && engine.ComputesState(cmp.Or(c.Engine, engine.NameReplay))
+	isDeep := c.RemoteLevel >= bucketlist.MinDeepLevel && c.RemoteLevel < bucketlist.LevelCount
+	return isDeep && engine.ComputesState(cmp.Or(c.Engine, engine.NameReplay))
 }
 
 // GetNoGoodCopyCheckpoint returns the checkpoint of file. For a deep file, that is the first one after file.At at which

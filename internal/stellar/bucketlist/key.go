@@ -101,7 +101,7 @@ func parseKeyFields(entryType xdr.LedgerEntryType, body []byte) (key, error) {
 	case xdr.LedgerEntryTypeLiquidityPool, xdr.LedgerEntryTypeContractCode, xdr.LedgerEntryTypeTtl:
 		size = hashSizeBytes
 	case xdr.LedgerEntryTypeContractData:
-		variable, err = xdr.LedgerKeyContractDataView(body).Raw()
+		size, err = xdrcursor.MeasureContractDataKey(body)
 	case xdr.LedgerEntryTypeConfigSetting:
 		size = 4
 	default:

@@ -264,11 +264,34 @@ func (w *metaWalker) collectFinalEntries(matches func(key []byte) bool) map[stri
 	entries := map[string][]byte{}
 	ranks := map[string]Stage{}
 	w.VisitChange = func(change *Change) {
-		if matches(change.Key) && w.getRank() >= ranks[string(change.Key)] && !isShorterExtension(change, entries[string(change.Key)]) {
+		if matches(change.Key) && w.supersedes(change, ranks[string(change.Key)], entries[string(change.Key)]) {
 			entries[string(change.Key)], ranks[string(change.Key)] = change.After, w.getRank()
 		}
 	}
 	return entries
+}
+
+// supersedes reports whether change, the current one, takes effect after the change of the given rank that left value.
+func (w *metaWalker) supersedes(change *Change, rank Stage, value []byte) bool {
+	return w.getRank() >= rank && !isShorterExtension(change, value)
+}
+
+// FinalEntry is one element of the result of GetFinalEntries. The zero value belongs to an entry without a change.
+type FinalEntry struct {
+	IsChanged bool
+	Value     []byte
+	rank      Stage
+}
+
+// FillFinalEntries is GetFinalEntries for a caller that has a table of the keys. locate returns nil for a key that does not match.
+func FillFinalEntries(meta []byte, locate func(key []byte) *FinalEntry) error {
+	walker := metaWalker{Cursor: meta}
+	walker.VisitChange = func(change *Change) {
+		if entry := locate(change.Key); entry != nil && walker.supersedes(change, entry.rank, entry.Value) {
+			*entry = FinalEntry{IsChanged: true, Value: change.After, rank: walker.getRank()}
+		}
+	}
+	return walker.tryWalkLedger()
 }
 
 // isShorterExtension reports whether change extends a TTL by less than current

@@ -16,8 +16,8 @@ const (
 	unmeasured = math.MaxInt32 / 2
 )
 
-// ReadEntry is ReadValue for a LedgerEntry. Accounts, trust lines and offers make up most of the meta, and are
-// measured without the SDK's call for each field. The SDK measures all other forms, and reports malformed ones.
+// ReadEntry is ReadValue for a LedgerEntry. Accounts, trust lines, offers, contract data and TTLs make up most of the meta,
+// and are measured without the SDK's call for each field. The SDK measures all other forms, and reports malformed ones.
 func (c *Cursor) ReadEntry() []byte {
 	if sizeBytes := words(*c).measureEntry(); sizeBytes <= min(len(*c), unmeasured-1) {
 		return c.ReadBytes(sizeBytes)
@@ -80,6 +80,10 @@ func (w words) measureEntry() int {
 		offset = w.skipTrustLineExtension(w.skipAsset(offset) + 8 + 8 + 4) // balance, limit and flags
 	case xdr.LedgerEntryTypeOffer:
 		offset = w.skipZero(w.skipAsset(w.skipAsset(offset+8))+8+8+4, 4) // offerID; amount, price and flags
+	case xdr.LedgerEntryTypeContractData:
+		offset = w.skipValue(w.skipContractDataKey(w.skipZero(4+4, 4)), 0)
+	case xdr.LedgerEntryTypeTtl:
+		offset = 4 + 4 + hashBytes + 4
 	default:
 		return unmeasured
 	}
@@ -92,14 +96,7 @@ func (w words) measureEntry() int {
 // skipAccountFields skips the fields from balance to signers.
 func (w words) skipAccountFields(offset int) int {
 	offset = w.skipOptionalAccountID(offset+8+8+4) + 4 // balance, seqNum and numSubEntries; flags
-	domainBytes := w.getWord(offset)
-	if domainBytes > maxHomeDomainBytes {
-		return unmeasured
-	}
-	offset += 4 + PadLength(int(domainBytes))
-	if paddingMask := uint32(1)<<(8*(-domainBytes%4)) - 1; w.getWord(offset-4)&paddingMask != 0 {
-		return unmeasured
-	}
+	offset = w.skipOpaque(offset, maxHomeDomainBytes)
 	signerCount := w.getWord(offset + 4) // after thresholds
 	if signerCount > maxSigners {
 		return unmeasured
