@@ -50,7 +50,10 @@ type memoryPlan struct {
 	// skipsIndex leaves the index of a segment to the stores. Building it takes about 1 kB for each transaction.
 	skipsIndex bool
 	// plainMetaBytes is the size above which the fetched meta of a ledger is compressed until the engine needs it.
+	// A plain checkpoint then stays below largeCheckpointDivisor, so the next is fetched while it is proven.
 	plainMetaBytes int
+	// metaFetchCount bounds the objects of one checkpoint that are in flight. Each has up to 2 MiB of buffers.
+	metaFetchCount int
 	// retainedMetaBytes bounds the meta that a segment writer keeps.
 	retainedMetaBytes int
 	// arenaBytes holds the larger merge outputs, outside the Go heap.
@@ -89,7 +92,8 @@ func newMemoryPlan(budgetBytes int64, chunkSlots int) *memoryPlan {
 		keyCacheBytes:      min(budgetBytes/32, 16<<20),
 		memoryBucketBytes:  int(min(chunkBytes/128, 4<<20)),
 		retainedMetaBytes:  int(chunkBytes / 16),
-		plainMetaBytes:     int(chunkBytes / 8 / chain.CheckpointLedgers),
+		plainMetaBytes:     int(chunkBytes / 16 / chain.CheckpointLedgers),
+		metaFetchCount:     int(max(chunkBytes/(8<<20), 1)),
 		filterBytes:        int(budgetBytes / 64),
 		fetchedBucketBytes: budgetBytes / 8,
 		advanceBytes:       min(chunkBytes/256, 4<<20),

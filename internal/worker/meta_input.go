@@ -16,7 +16,7 @@ import (
 // A lease that extends a short segment starts below the watermark, where no source may have the ledgers any more.
 // A follower usually does, so it asks the stores first.
 func (l *lease) fetchMeta(ctx context.Context, ledgers []chain.Ledger) (err error) {
-	ctx = datalake.WithPacking(ctx, l.worker.memory.plainMetaBytes)
+	ctx = datalake.WithFetchLimit(datalake.WithPacking(ctx, l.worker.memory.plainMetaBytes), l.worker.memory.metaFetchCount)
 	if l.Kind != protocol.LeaseFollow {
 		if err = l.node.meta.GetMeta(ctx, ledgers); err == nil || ctx.Err() != nil {
 			return err

@@ -6,12 +6,20 @@ import (
 	"ledgersync/internal/stellar/ledgermeta"
 )
 
-type packingKey struct{}
+type (
+	packingKey    struct{}
+	fetchLimitKey struct{}
+)
 
 // WithPacking returns a context with which GetMeta applies ledgermeta.Pack to each meta above maxPlainBytes, as soon as it is parsed.
 // A checkpoint of large ledgers then waits for the engine in a fraction of the memory.
 func WithPacking(ctx context.Context, maxPlainBytes int) context.Context {
 	return context.WithValue(ctx, packingKey{}, maxPlainBytes)
+}
+
+// WithFetchLimit returns a context with which one call of GetMeta has at most fetchCount batches in flight, which bounds their buffers.
+func WithFetchLimit(ctx context.Context, fetchCount int) context.Context {
+	return context.WithValue(ctx, fetchLimitKey{}, fetchCount)
 }
 
 // compactRecord returns the form in which a batch that is read with ctx keeps record.

@@ -219,6 +219,9 @@ func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchS
 		preferred = served
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	if fetchCount, isLimited := ctx.Value(fetchLimitKey{}).(int); isLimited {
+		group.SetLimit(fetchCount)
+	}
 	for remaining, batchSize := ledgers[filledCount:], served.getBatchSize(); len(remaining) > 0; {
 		part := getFirstBatch(remaining, batchSize)
 		remaining = remaining[len(part):]
