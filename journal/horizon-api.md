@@ -32,7 +32,8 @@ Measured on a chain of 1,013,799 transactions of the public mix, for the 2,645 a
 | Participant keys, whole ledgers read | 26.2 | 31.3 |
 | Single transactions read from format 3 | 14.2 | 22.4 |
 | Only the shown operation decoded | About 10 | 19.6 to 23.8 |
-| A cache of each account's operations in a ledger, warm | 1.4 | Not cached |
+| A cache of each account's operations in a ledger, warm | 0.9 to 1.1 | Not cached |
+| The final code with an empty cache | 8.8 | 21.0 to 22.8 |
 
 I expected the encoding to dominate. It was the decoding: most of these payments are one operation of an airdrop of 100, and decoding the envelope and the result
 took a quarter of the request. Now the envelope is spliced to hold one operation before it is decoded.
