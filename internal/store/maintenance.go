@@ -40,6 +40,7 @@ func (s *server) startMaintenance() {
 		}
 	})
 	s.startMergeProofs()
+	s.background.Go(func() { s.reader.MaintainShard(s.ctx, s.logger) })
 	// A pass over the segments may take hours, so the cheap checks do not wait for it.
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
 		segments.ReconcileDirectory(s.ctx, s.getReplicatedLedger)

@@ -100,7 +100,8 @@ func (x *Index) openFiles() (unprotected []*run, _ error) {
 			continue
 		}
 		for _, id := range opened.segments {
-			if owner, isMember := x.segments[id]; isMember && owner == nil {
+			owner, isMember := x.segments[id]
+			if owner == nil && (isMember || (x.options.adoptsSegment != nil && x.options.adoptsSegment(id))) {
 				x.segments[id] = opened
 				opened.liveCount++
 			}

@@ -44,6 +44,7 @@ type Options struct {
 	// LoadRun returns the run of a segment. It is called concurrently, without
 	// locks held, for segments that no intact index file covers. After an error
 	// it is called again, at growing intervals, until the segment is added or removed.
+	// If it is nil, such segments are removed.
 	LoadRun func(SegmentID) ([]byte, error)
 	// ReportDamage, if not nil, receives the cause whenever a file is repaired or a run is rebuilt.
 	ReportDamage func(error)
@@ -51,6 +52,9 @@ type Options struct {
 	ReportStall func(error)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+
+	// adoptsSegment, if not nil, selects further segments among those that the files list.
+	adoptsSegment func(SegmentID) bool
 }
 
 // Index is the merged index of a set of segments. It is safe for concurrent use.
@@ -142,14 +146,18 @@ func (x *Index) addRun(id SegmentID, runBytes []byte, isReload bool) error {
 	if owner, isMember := x.segments[id]; !needsRun(owner) || (isReload && !isMember) {
 		return nil
 	}
+	x.attachRun(id, newRun(reader, []SegmentID{id}))
+	return nil
+}
+
+// attachRun makes added, which lists only id, cover that segment.
+func (x *Index) attachRun(id SegmentID, added *run) {
 	x.detachSegment(id)
-	added := newRun(reader, []SegmentID{id})
 	x.segments[id], added.liveCount = added, 1
 	x.coverage.add(id.Range, added, x.unstitched[id])
 	x.runs = append(x.runs, added)
 	x.invalidateSnapshot()
 	x.startMerges()
-	return nil
 }
 
 func (x *Index) isMemoryFull() bool {

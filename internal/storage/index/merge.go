@@ -95,7 +95,9 @@ type merge struct {
 	salt       uint32 // of the output
 }
 
-func newMerge(inputs []*run) *merge { return &merge{inputs: inputs, salt: rand.Uint32() | 1} }
+func newMerge(inputs []*run) *merge { return &merge{inputs: inputs, salt: generateSalt()} }
+
+func generateSalt() uint32 { return rand.Uint32() | 1 }
 
 func (x *Index) startMerge(tier int, inputs mergeInputs) {
 	job := newMerge(inputs.runs)
@@ -169,38 +171,53 @@ func (x *Index) commitMerge(tier int, job *merge, output *run) {
 }
 
 func (m *merge) writeRun(ctx context.Context, output io.Writer) error {
-	cursors, heads := make([]*cursor, len(m.inputs)), make([]*Entry, len(m.inputs))
+	readers := make([]*runReader, len(m.inputs))
 	for i, input := range m.inputs {
-		cursors[i], heads[i] = newCursor(input.runReader, true), &endEntry
+		readers[i] = input.runReader
+	}
+	covered, writer, entryCount := computeUnion(m.segments), runWriter{output: output, salt: m.salt}, 0
+	failed, err := visitEntries(readers, &Entry{}, &endEntry, func(entry *Entry, source int) bool {
+		if !m.hasRemoved[source] || covered.contains(entry.Ledger) {
+			writer.addEntry(entry)
+		}
+		entryCount++
+		return entryCount%65536 != 0 || (writer.err == nil && ctx.Err() == nil)
+	})
+	if err != nil {
+		m.damaged = m.inputs[failed]
+		return err
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return writer.finish(m.segments)
+}
+
+// visitEntries visits, in order, the entries of readers from start up to and without end, until visit returns false.
+// After an error it also returns the index of the reader that failed.
+func visitEntries(readers []*runReader, start, end *Entry, visit func(entry *Entry, source int) bool) (failed int, _ error) {
+	if len(readers) == 0 {
+		return 0, nil
+	}
+	cursors, heads := make([]*cursor, len(readers)), make([]*Entry, len(readers))
+	for i, reader := range readers {
+		cursors[i], heads[i] = newCursor(reader, true), &endEntry
 		defer cursors[i].release()
-		if cursors[i].seekFirst() {
+		if cursors[i].seekAtOrAbove(start) {
 			heads[i] = cursors[i].getEntry()
 		} else if cursors[i].err != nil {
-			m.damaged = input
-			return cursors[i].err
+			return i, cursors[i].err
 		}
 	}
-	tree := newLoserTree(heads)
-	covered := computeUnion(m.segments)
-	writer := runWriter{output: output, salt: m.salt}
-	for entryCount := 0; heads[tree.winner] != &endEntry && writer.err == nil; entryCount++ {
-		if entryCount%65536 == 0 && ctx.Err() != nil {
-			return ctx.Err()
-		}
-		head, source := heads[tree.winner], cursors[tree.winner]
-		if !m.hasRemoved[tree.winner] || covered.contains(head.Ledger) {
-			writer.addEntry(head)
-		}
-		switch {
+	for tree := newLoserTree(heads); heads[tree.winner].isLess(end) && visit(heads[tree.winner], tree.winner); tree.updateWinner() {
+		switch source := cursors[tree.winner]; {
 		case source.moveNext():
 			heads[tree.winner] = source.getEntry()
 		case source.err != nil:
-			m.damaged = m.inputs[tree.winner]
-			return source.err
+			return tree.winner, source.err
 		default:
 			heads[tree.winner] = &endEntry
 		}
-		tree.updateWinner()
 	}
-	return writer.finish(m.segments)
+	return 0, nil
 }

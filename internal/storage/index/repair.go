@@ -142,6 +142,10 @@ func (x *Index) loadRuns() {
 		if x.ctx.Err() != nil {
 			break
 		}
+		if x.options.LoadRun == nil {
+			x.Remove(id)
+			continue
+		}
 		group.Go(func() error {
 			runBytes, err := x.options.LoadRun(id)
 			if err != nil {

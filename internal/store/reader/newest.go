@@ -39,7 +39,8 @@ func (r *Reader) SearchNewest(ctx context.Context, keySets []index.KeySet, asOf 
 		return nil, err
 	}
 	request, newest := &newestRequest{keySets, asOf}, map[index.Key]chain.Sequence{}
-	return newest, searchNewestOperation.search(ctx, r, chain.Range{First: 1, Last: asOf}, request, request.newMerge(newest))
+	required, merge := request.askShards(ctx, r, newest)
+	return newest, searchNewestOperation.search(ctx, r, required, request, merge)
 }
 
 // SearchNewestAfterGap is SearchNewest for the ledgers that the healthy stores cover at present:
@@ -54,15 +55,27 @@ func (r *Reader) SearchNewestAfterGap(ctx context.Context, keySets []index.KeySe
 	if err != nil {
 		return nil, 0, err
 	}
-	request, within := &newestRequest{keySets, asOf}, chain.Range{First: 1, Last: asOf}
+	request := &newestRequest{keySets, asOf}
 	newest = map[index.Key]chain.Sequence{}
+	within, merge := request.askShards(ctx, r, newest)
 	attempt := searchAttempt[newestRequest, newestReply]{
-		operation: searchNewestOperation, request: request, merge: request.newMerge(newest), required: within, skipsUnhealthy: true,
+		operation: searchNewestOperation, request: request, merge: merge, required: within, skipsUnhealthy: true,
 	}
-	if attempt.run(ctx, r, local, time.Now().Add(firstAttemptTimeout)) != nil {
+	if within.Count() > 0 && attempt.run(ctx, r, local, time.Now().Add(firstAttemptTimeout)) != nil {
 		gap = attempt.covered.findLastGap(within)
 	}
 	return newest, gap, nil
+}
+
+// askShards is shardOperation.narrow for a search that fills newest.
+func (r *newestRequest) askShards(ctx context.Context, reader *Reader, newest map[index.Key]chain.Sequence,
+) (chain.Range, mergeFunc[newestReply]) {
+	keys := func(yield func(index.Key) bool) {
+		for i := 0; i < len(r.KeySets) && yield(r.KeySets[i].Key); {
+			i++
+		}
+	}
+	return newestShardOperation.narrow(ctx, reader, keys, chain.Range{First: 1, Last: r.AsOf}, r, r.newMerge(newest))
 }
 
 func (r *newestRequest) newMerge(newest map[index.Key]chain.Sequence) mergeFunc[newestReply] {

@@ -23,6 +23,7 @@ import (
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/derivation"
 	"ledgersync/internal/store/statefile"
@@ -96,6 +97,10 @@ type Reader struct {
 	leaderStores   atomic.Pointer[[]protocol.StoreInfo]
 	peerMutex      sync.Mutex // held by updatePeers
 	reportedWriter reportedWriter
+
+	shardOwners atomic.Pointer[[]string]    // the listShardOwners of record
+	shard       atomic.Pointer[index.Shard] // nil unless this store has one
+	openedSlice *index.Slice                // of shard, once MaintainShard has opened it
 }
 
 // New returns a Reader without segments or peers.
@@ -137,6 +142,9 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	findTransactionOperation.register(mux, r)
 	searchOperation.register(mux, r)
 	searchNewestOperation.register(mux, r)
+	searchShardOperation.register(mux, r)
+	newestShardOperation.register(mux, r)
+	readPageOperation.register(mux, r)
 	searchHoldersOperation.register(mux, r)
 	searchMembersOperation.register(mux, r)
 	readEntriesOperation.register(mux, r)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"ledgersync/internal/stellar/chain"
@@ -90,21 +91,36 @@ func (r *Reader) FindTransactionUpTo(ctx context.Context, hash chain.Hash, last 
 	if err := r.CheckSynced(ctx, last); err != nil {
 		return nil, err
 	}
-	within, found := chain.Range{First: 1, Last: last}, &Transaction{}
-	err := findTransactionOperation.search(ctx, r, within, &findHashRequest{hash, within}, func(_ *peer, reply *Transaction) chain.Range {
-		if reply.supersedes(found) {
-			found = reply
+	// A shard has no transactions, so it only narrows the search to its candidates and the later ledgers.
+	keys := []index.Key{index.NewTransactionKey(hash)}
+	request := &searchRequest{Keys: keys, Within: chain.Range{First: 1, Last: last}, Limit: math.MaxInt32}
+	var ranges []chain.Range
+	addCandidates := func(_ *peer, reply *searchReply) chain.Range {
+		for _, sequence := range reply.Ledgers {
+			ranges = append(ranges, chain.Range{First: sequence, Last: sequence})
 		}
-		if found.IsFinal() {
-			return noLedgers
+		return request.Within
+	}
+	remaining, _ := searchShardOperation.narrow(ctx, r, slices.Values(keys), request.Within, request, addCandidates)
+	found := &Transaction{}
+	for _, within := range append(ranges, remaining) {
+		err := findTransactionOperation.search(ctx, r, within, &findHashRequest{hash, within}, func(_ *peer, reply *Transaction) chain.Range {
+			if reply.supersedes(found) {
+				found = reply
+			}
+			if found.IsFinal() {
+				return noLedgers
+			}
+			return within
+		})
+		if err != nil {
+			return nil, err
+		} else if found.IsFinal() {
+			break
 		}
-		return within
-	})
-	if err != nil {
-		return nil, err
 	}
 	if found.Ledger == 0 {
-		return nil, fmt.Errorf("transaction %s is %w up to ledger %d", hash, ErrNotFound, within.Last)
+		return nil, fmt.Errorf("transaction %s is %w up to ledger %d", hash, ErrNotFound, last)
 	}
 	return found, nil
 }
@@ -177,7 +193,7 @@ func (r *Reader) SearchUnion(ctx context.Context, keys []index.Key, within chain
 // store returns its own first Limit, so none has omitted one before the last of
 // the result, and only the ledgers up to that one must be covered.
 func (r *Reader) searchBatch(ctx context.Context, request *searchRequest) (merged []chain.Sequence, err error) {
-	err = searchOperation.search(ctx, r, request.Within, request, func(_ *peer, reply *searchReply) chain.Range {
+	merge := func(_ *peer, reply *searchReply) chain.Range {
 		merged = append(merged, reply.Ledgers...)
 		slices.Sort(merged)
 		if merged = slices.Compact(merged); request.Order == index.Descending {
@@ -190,6 +206,8 @@ func (r *Reader) searchBatch(ctx context.Context, request *searchRequest) (merge
 			return chain.Range{First: merged[request.Limit-1], Last: request.Within.Last}
 		}
 		return chain.Range{First: request.Within.First, Last: merged[request.Limit-1]}
-	})
+	}
+	required, merge := searchShardOperation.narrow(ctx, r, slices.Values(request.Keys), request.Within, request, merge)
+	err = searchOperation.search(ctx, r, required, request, merge)
 	return merged, err
 }

@@ -95,6 +95,7 @@ func (r *Reader) EndSession() {
 func (r *Reader) updatePeers() {
 	r.peerMutex.Lock()
 	defer r.peerMutex.Unlock()
+	r.shardOwners.Store(new(listShardOwners(r.record.Load())))
 	if stores := r.leaderStores.Load(); stores != nil {
 		r.SetStores(*stores)
 		return
