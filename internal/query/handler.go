@@ -99,6 +99,8 @@ type Options struct {
 	MaxPageBytes int
 	// MemoryBytes is the budget of all requests in progress. The default is GetDefaultMemoryBytes.
 	MemoryBytes int64
+	// MinConcurrentRequests of each class are never refused for load. The default is 16 for each core, and at least 64.
+	MinConcurrentRequests int
 	// CORSOrigins lists the origins, or "*", that may call /rpc and /horizon from a browser.
 	CORSOrigins []string
 }
@@ -128,6 +130,7 @@ type Handler struct {
 func NewHandler(backend Backend, options Options) *Handler {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
 	options.MaxPageBytes = cmp.Or(options.MaxPageBytes, defaultMaxPageBytes)
+	options.MinConcurrentRequests = cmp.Or(options.MinConcurrentRequests, getDefaultMinConcurrentRequests())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())
 	h := &Handler{
 		backend: backend, options: options, mux: http.NewServeMux(),

@@ -2,13 +2,18 @@ package query
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"ledgersync/internal/platform/admission"
+	"ledgersync/internal/platform/machine"
 )
 
 // suspensionDelay is how long a request waits for a quorum or a failed store before it gives its permit and memory to others.
 const suspensionDelay = 25 * time.Millisecond
+
+// getDefaultMinConcurrentRequests leaves each core enough requests to overlap their reads and calls.
+func getDefaultMinConcurrentRequests() int { return max(64, 16*machine.GetCoreCount()) }
 
 // errOverloaded is the reply to a request that is refused at once.
 var errOverloaded = newUnavailableError("the store has too many requests in progress; retry later, or at another store")
@@ -22,11 +27,12 @@ func (a *attempt) acquirePermit(isStarted bool) error {
 	class := memoryCost{ledgerCount: a.cost.ledgerCount, parallelReadCount: min(a.cost.parallelReadCount, 1)}
 	limiter, isKnown := a.handler.limiters.Load(class)
 	if !isKnown {
-		limiter, _ = a.handler.limiters.LoadOrStore(class, new(admission.Limiter))
+		limiter, _ = a.handler.limiters.LoadOrStore(class, &admission.Limiter{MinLimit: a.handler.options.MinConcurrentRequests})
 	}
 	if a.permit = limiter.(*admission.Limiter).Acquire(isStarted || a.cost.isNeverRefused); a.permit == nil {
 		return errOverloaded
 	}
+	runtime.Gosched() // Requests that wait for a processor are then counted, or refused, before this one computes.
 	return nil
 }
 

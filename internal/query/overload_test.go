@@ -19,6 +19,8 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+const testMinLimit = 64
+
 // slowBackend has no transaction. A search takes searchTime on one of two cores, and the hash 1 waits for a quorum instead.
 type slowBackend struct {
 	query.Backend
@@ -27,7 +29,8 @@ type slowBackend struct {
 }
 
 func newSlowHandler(searchTime time.Duration, memoryBytes int64) *query.Handler {
-	return query.NewHandler(&slowBackend{cores: make(chan struct{}, 2), searchTime: searchTime}, query.Options{MemoryBytes: memoryBytes})
+	backend := &slowBackend{cores: make(chan struct{}, 2), searchTime: searchTime}
+	return query.NewHandler(backend, query.Options{MemoryBytes: memoryBytes, MinConcurrentRequests: testMinLimit})
 }
 
 func (*slowBackend) GetLargestLedgerBytes() int64      { return 1 << 20 }
@@ -89,7 +92,7 @@ func TestRefusedRPCRequestHasStatus503(t *testing.T) {
 		handler := newSlowHandler(100*time.Millisecond, 128<<20)
 		var clients sync.WaitGroup
 		defer clients.Wait()
-		for range 2 * admission.MinLimit {
+		for range 2 * testMinLimit {
 			clients.Go(func() { findTransaction(handler, chain.Hash{}) })
 		}
 		time.Sleep(time.Second)
@@ -111,7 +114,7 @@ func TestRequestsThatWaitForAQuorumDelayNoOther(t *testing.T) {
 		handler := newSlowHandler(time.Millisecond, 32<<20) // for about 10 requests
 		var clients sync.WaitGroup
 		defer clients.Wait()
-		for range 4 * admission.MinLimit {
+		for range 4 * testMinLimit {
 			clients.Go(func() {
 				if response, _ := findTransaction(handler, chain.Hash{1}); response.Code != http.StatusNotFound {
 					t.Errorf("request that waits for a quorum: expected status 404, actual %d", response.Code)

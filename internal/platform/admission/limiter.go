@@ -7,10 +7,8 @@ import (
 )
 
 const (
-	// MinLimit is the number of concurrent requests that a Limiter never refuses.
-	MinLimit = 64
-	// targetLatency is the mean time of an accepted request under overload, unless MinLimit requests take longer.
-	targetLatency = 200 * time.Millisecond
+	// targetLatency is the mean time of an accepted request under overload, unless Limiter.MinLimit requests take longer.
+	targetLatency = 100 * time.Millisecond
 	// burstDuration is how long requests beyond the limit are accepted, so that an idle store refuses no simultaneous ones.
 	burstDuration = 50 * time.Millisecond
 	// bucketCount is the number of parts in which the completions of the last targetLatency are counted.
@@ -20,8 +18,11 @@ const (
 
 // Limiter refuses a request if more are in progress than have finished in the last targetLatency. By Little's law
 // that bounds their mean latency, whether the processor, the disk or a peer limits the throughput.
-// The zero value is ready for concurrent use.
+// It is safe for concurrent use.
 type Limiter struct {
+	// MinLimit is the number of concurrent requests that are never refused.
+	MinLimit int
+
 	mutex       sync.Mutex
 	activeCount int
 	// finishCounts is a ring, whose element newestBucket % bucketCount ends at bucketEnd.
@@ -58,7 +59,7 @@ func (l *Limiter) isOverloaded() bool {
 	for _, count := range l.finishCounts {
 		limit += count
 	}
-	switch limit = max(limit, MinLimit); {
+	switch limit = max(limit, l.MinLimit); {
 	case l.activeCount < limit/2:
 		l.burstEnd = time.Time{}
 	case l.activeCount < limit:

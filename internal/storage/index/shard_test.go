@@ -67,7 +67,8 @@ func TestShardsTogetherHaveEveryEntryOnce(t *testing.T) {
 		shard := openTestShard(t, memfs.New(), Slice{Index: i, Count: sliceCount})
 		requireNoError(t, shard.AddLedgers(chain.Range{First: 1, Last: 69_000}, fetchPages))
 		requireNoError(t, shard.AddLedgers(chain.Range{First: 69_001, Last: lastLedger}, fetchPages))
-		_, err := visitEntries([]*runReader{shard.runs[0].runReader, shard.runs[1].runReader}, &Entry{}, &endEntry, func(entry *Entry, _ int) bool {
+		readers := []*runReader{shard.runs[0].runReader, shard.runs[1].runReader}
+		_, err := visitEntries(readers, &Entry{}, &endEntry, func(entry *Entry, _ int) bool {
 			if slice := FindSlice(entry.Key, sliceCount); slice != shard.Slice {
 				t.Fatalf("shard %d has the entry %v of slice %d", i, *entry, slice.Index)
 			}
@@ -97,7 +98,8 @@ func TestShardKeepsOnlyWholeFilesOfItsSlice(t *testing.T) {
 		shard.waitUntilIdle()
 	}
 	cause := errors.New("injected failure")
-	if err := shard.AddLedgers(chain.Range{First: 201, Last: 300}, func(*PageRequest) ([]*EntryPage, error) { return nil, cause }); !errors.Is(err, cause) {
+	failFetch := func(*PageRequest) ([]*EntryPage, error) { return nil, cause }
+	if err := shard.AddLedgers(chain.Range{First: 201, Last: 300}, failFetch); !errors.Is(err, cause) {
 		t.Fatalf("expected the injected failure, actual %v", err)
 	}
 	requireNoError(t, shard.Close())
