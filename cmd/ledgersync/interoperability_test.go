@@ -163,7 +163,10 @@ func TestRealArchivesSyncAndAreServedBack(t *testing.T) {
 			}
 			archiveURL := url
 			if test.name == "pubnet-genesis" && test.engine == engine.NameNone {
-				downloadBody(t, url+"/archive/"+archive.RootStatePath, http.StatusBadRequest)
+				output, err := exec.CommandContext(t.Context(), "go", "tool", "stellar-archivist", "status", url+"/archive").CombinedOutput()
+				if err != nil || !bytes.Contains(output, fmt.Appendf(nil, "CurrentLedger: %d ", last)) {
+					t.Fatalf("stellar-archivist status: expected ledger %d, actual error %v\n%s", last, err, output)
+				}
 				downloadBody(t, url+"/archive/"+archive.GetCheckpointPath(archive.CategoryHistory, last), http.StatusBadRequest)
 				archiveURL = startInterceptingProxy(t, url, func(_ http.ResponseWriter, request *http.Request) bool {
 					request.Header.Set(archive.AcceptClearedMergesHeader, "true")

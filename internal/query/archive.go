@@ -50,7 +50,7 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 		return err
 	}
 	if lacksMerges && requestedPath == archive.RootStatePath {
-		return h.serveRootWithoutBuckets(writer, file.Checkpoint)
+		return h.serveRootWithoutMerges(ctx, writer, file)
 	}
 	if lacksMerges {
 		return newArgumentError("the state file of checkpoint %d has pending merges from before protocol 12, which a node synced with "+
@@ -151,15 +151,27 @@ func writeFileRange(ctx context.Context, writer *replyWriter, content *reader.Fi
 	return nil
 }
 
-// serveRootWithoutBuckets names the newest checkpoint, which is what archive clients read the root state file for.
-// It omits the bucket list, since one without its pending merges would be false.
-func (h *Handler) serveRootWithoutBuckets(writer *replyWriter, checkpoint chain.Sequence) error {
-	identity, err := h.backend.GetIdentity()
+// serveRootWithoutMerges serves the state file without the member "next" of each level, since a cleared one would be false.
+// Archive clients read the root state file for the newest checkpoint.
+func (h *Handler) serveRootWithoutMerges(ctx context.Context, writer *replyWriter, file archive.File) error {
+	content, err := h.backend.OpenArchiveFile(ctx, file, reader.AccessRandom)
 	if err != nil {
 		return err
 	}
+	var state struct {
+		Version    int            `json:"version"`
+		Ledger     chain.Sequence `json:"currentLedger"`
+		Passphrase string         `json:"networkPassphrase,omitempty"`
+		Levels     []struct {
+			Curr string `json:"curr"`
+			Snap string `json:"snap"`
+		} `json:"currentBuckets"`
+	}
+	if err := json.NewDecoder(content).Decode(&state); err != nil {
+		return err
+	}
 	writer.Header().Set("Content-Type", "application/json")
-	return json.NewEncoder(writer).Encode(map[string]any{"version": 1, "currentLedger": checkpoint, "networkPassphrase": identity.Passphrase})
+	return json.NewEncoder(writer).Encode(state)
 }
 
 // checkPendingMerges reports with lacksMerges a state file whose pending merges the engine has cleared, unless request accepts that.

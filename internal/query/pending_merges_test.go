@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"net/http"
 	"testing"
@@ -35,10 +36,10 @@ func TestStateFileIsExactOrRefusedWithoutAnEngine(t *testing.T) {
 	if refusedCount == 0 {
 		t.Fatal("the chain has no pending merge")
 	}
-	var fields map[string]any
-	node.getJSON("/archive/"+archive.RootStatePath, &fields)
-	if fields["currentLedger"] != float64(chain.Sequence(publicWatermark).LastCheckpoint()) || fields["currentBuckets"] != nil {
-		t.Errorf("expected a root state file with the last checkpoint and no buckets, actual %v", fields)
+	body := node.sendRequest(http.MethodGet, "/archive/"+archive.RootStatePath, "").body
+	expectedLedger := fmt.Appendf(nil, `"currentLedger":%d,`, chain.Sequence(publicWatermark).LastCheckpoint())
+	if !bytes.Contains(body, expectedLedger) || bytes.Count(body, []byte(`"curr"`)) != 11 || bytes.Contains(body, []byte(`"next"`)) {
+		t.Errorf("expected a root state file with %s, 11 levels and no merges, actual %s", expectedLedger, body)
 	}
 	expectedRoot := source.Snapshots[chain.Sequence(publicWatermark).LastCheckpoint()].State
 	if actual := node.sendRequest(http.MethodGet, "/archive/"+archive.RootStatePath, "", archive.AcceptClearedMergesHeader, "true").body; !bytes.Equal(actual, expectedRoot) {
