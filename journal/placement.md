@@ -49,6 +49,8 @@ A slow store also slows the partner that it does not share with another group. A
   still has the segment, cut the traffic from 1,907 to 1,618 MB, and 16 to 6 stores went from 62% to 73%.
 - **Capacity matters from the start.** A disk of 200 MB beside one of 50 GB got no segment of a node of 5 MB, and so never noticed that something else had filled it. Capacity now counts only up to
   eight times the node's bytes, and a store reports a full disk by itself.
+- **The committed voters tell whether a zone may be lost.** The campaign hit a second zone when status allowed it, and lost the quorum in 3 of about 100 runs: once during a joint configuration, and twice
+  while a listed voter was the process that had just been restarted. Remembering the previous voters fixed only the first. Status now says no for 3 s after any member connects or disconnects.
 - **The groups can be committed at once.** That commit delayed the removal of a drained store behind it. They are committed after 3 s without a change.
 
 ## Voters and absent stores

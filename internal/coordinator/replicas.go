@@ -35,6 +35,8 @@ type replicaSet struct {
 	failures map[string]protocol.Problem
 	// wakeOwn wakes writeOwnReplica.
 	wakeOwn wait.Signal
+	// changeTime is when a member last connected or disconnected.
+	changeTime time.Time
 }
 
 type replicaSession struct {
@@ -82,6 +84,7 @@ func (s *replicaSet) connect(current *replicaSession, report *replication.Report
 	}
 	current.peer = s.source.NewPeer(report, hello.IsCoordinator)
 	current.getSessions()[hello.Name] = current
+	s.changeTime = time.Now()
 	if hello.IsCoordinator {
 		s.coordinatorNames[hello.Address] = hello.Name
 	}
@@ -135,9 +138,10 @@ func (s *replicaSet) listProblems() (problems []protocol.Problem) {
 
 func (s *replicaSession) buildCommand() *replication.Command { return s.peer.BuildCommand(time.Now()) }
 
-func (s *replicaSession) disconnect(time.Time, error) {
+func (s *replicaSession) disconnect(now time.Time, _ error) {
 	if sessions := s.getSessions(); sessions[s.hello.Name] == s {
 		delete(sessions, s.hello.Name)
+		s.replicas.changeTime = now
 		s.replicas.selectSummaryStores()
 		if s.hello.IsCoordinator {
 			s.replicas.updateFailure(s.hello.Name, "") // Its absence is the error now.

@@ -71,6 +71,14 @@ func (l *leader) addZoneStatus(status *protocol.Status, voterZones []string) {
 		Groups: len(l.prefix.table.GetHomeGroups()), SegmentsMisplaced: counts.MisplacedCount, SegmentsSharingZone: counts.SharingZoneCount,
 	}
 	status.Zones = listZones(status, voterZones, counts.ConfinedCounts)
+	// A listed voter may be the process that has just been restarted, and a change of the voters needs the previous ones too.
+	if time.Since(l.replicas.changeTime) < failoverDelay {
+		for index := range status.Zones {
+			zone := &status.Zones[index]
+			zone.Risks = append(zone.Risks, "a member has just connected or disconnected, and the votes may still move")
+			zone.SurvivesLoss = false
+		}
+	}
 }
 
 // listZones judges the loss of each zone. confinedCounts is that of inventory.Placement.

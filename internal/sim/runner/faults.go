@@ -198,12 +198,17 @@ func (i *injector) rankProcesses(fault *plannedFault, status *protocol.Status) (
 	return priorities, followerName
 }
 
-// selectTargets returns nil while too few processes are available, or while a
-// fault of workers would hit only idle ones although work remains.
+// selectTargets returns nil while fault must wait.
 func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) []*Process {
 	if fault.Role == scenario.RoleZone {
 		return i.selectZone(fault, status)
 	}
+	return i.selectProcesses(fault, status)
+}
+
+// selectProcesses returns nil while too few processes are available, or while a
+// fault of workers would hit only idle ones although work remains.
+func (i *injector) selectProcesses(fault *plannedFault, status *protocol.Status) []*Process {
 	priorities, followerName := i.rankProcesses(fault, status)
 	isTemporary := false
 	candidates := slices.DeleteFunc(i.listProcesses(fault.Role), func(process *Process) bool {
@@ -376,6 +381,8 @@ func (i *injector) isQuietSince(moment time.Time) bool {
 	return i.lastEventAt.Before(moment) && !slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
 		// A scheduled fault whose target never returns does not prolong the run.
 		isPending := fault.isScheduled() && moment.Sub(fault.previous.completedAt) <= time.Duration(*fault.AfterMilliseconds)*time.Millisecond
-		return isPending || fault.isTemporarilyActive()
+		isZoneWaiting := fault.Role == scenario.RoleZone && fault.targets == nil && fault.previous == nil && i.isDue(fault) &&
+			moment.Sub(i.lastEventAt) <= 2*zoneRecoveryTimeout
+		return isPending || isZoneWaiting || fault.isTemporarilyActive()
 	})
 }
