@@ -192,6 +192,10 @@ func (s *replicaSet) writeOwnReplica(name string, replica *replication.Replica, 
 	peer := s.source.NewPeer(replica.GetReport(), true)
 	s.mutex.Unlock()
 	for isLast := false; !isLast; {
+		// The backoff after a failed write ends with the leadership, so a repetition would spin.
+		if s.ctx.Err() != nil {
+			<-stop
+		}
 		isLast = isClosed(stop)
 		s.mutex.Lock()
 		command := peer.BuildCommand(time.Now())
