@@ -18,7 +18,7 @@ Only the last was built. The verdicts on the others come from reading the runtim
 | **A run queue of the bubble's own** | Chosen. One goroutine of the bubble, the holder, is visible to the scheduler. It stays the holder until it blocks, yields or ends, so preemption, system calls, the collector and the hang detector may do what they like |
 
 The changes are about 40 checked substitutions and four added files, applied with `go test -overlay` to the simulator's children only. The go command refuses an overlay inside the module cache, where it keeps a
-downloaded toolchain, so the build sees `GOROOT` through a symbolic link. The price is a second compilation of all dependencies: about 170 core-seconds, once.
+downloaded toolchain, so the build sees `GOROOT` through a symbolic link. The price is a second compilation of all dependencies: about 200 core-seconds, once (the first campaign took 281, less about 70 for its runs).
 
 The next holder is drawn uniformly from the runnable goroutines. That explores more orders than Go's queue, which is first in, first out with one slot of priority. What is lost is preemption in the middle
 of a computation, which one thread had at most every 10 ms. The race step builds the same children with the race detector, and the holder adds no happens-before edge.
