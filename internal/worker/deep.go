@@ -149,7 +149,7 @@ func (d *deepSource) OpenBucket(checkpoint chain.Sequence, hash chain.Hash, hasS
 
 // OpenScanned implements bucketlist.DeepSource.
 func (d *deepSource) OpenScanned(position bucketlist.Position, hash chain.Hash) bucketlist.RemoteParts {
-	return remoteParts{newRemoteBucket(d.replayer, segment.ObjectID{Checkpoint: position.GetCommitCheckpoint(), Hash: hash})}
+	return remoteParts{d.openPart(deeplevels.Part{Position: position, Hash: hash})}
 }
 
 // OpenParts implements bucketlist.DeepSource.
@@ -159,14 +159,12 @@ func (d *deepSource) OpenParts(checkpoint chain.Sequence) (bucketlist.RemotePart
 	if err != nil {
 		return nil, err
 	}
-	parts := make(remoteParts, len(listed))
-	for index, part := range listed {
-		parts[index] = newRemoteBucket(d.replayer, segment.ObjectID{Checkpoint: part.GetCommitCheckpoint(), Hash: part.Hash})
-	}
-	if err := parts.load(l); err != nil {
-		return nil, err
-	}
-	return parts, nil
+	parts := d.startParts(listed)
+	return parts, parts.waitForStart(l)
+}
+
+func (d *deepSource) openPart(part deeplevels.Part) *remoteBucket {
+	return newRemoteBucket(d.replayer, segment.ObjectID{Checkpoint: part.GetCommitCheckpoint(), Hash: part.Hash})
 }
 
 // needsWholeSnapshot reports whether a chunk that failed with err may succeed if it holds and merges the deep levels.

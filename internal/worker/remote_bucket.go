@@ -258,18 +258,6 @@ func (b *remoteBucket) produceObject(ctx context.Context, client *storeclient.Cl
 // remoteParts implements bucketlist.RemoteParts.
 type remoteParts []*remoteBucket
 
-// load returns once the stores can answer for every part.
-func (p remoteParts) load(l *lease) error {
-	startTime := time.Now()
-	if _, err := p.Query(nil, false); err != nil {
-		return err
-	}
-	if time.Since(startTime) > storeclient.KeepAliveInterval {
-		l.hasUnusualStart.Store(true)
-	}
-	return nil
-}
-
 // Query implements bucketlist.RemoteParts.
 func (p remoteParts) Query(query []byte, isMiss bool) ([][]byte, error) {
 	answers := make([][]byte, len(p))

@@ -184,8 +184,20 @@ func (r *Resolver) GetLevels(ctx context.Context, checkpoint chain.Sequence) (*L
 }
 
 // ListParts returns the distinct buckets of bucketlist.ListDeepParts that are not empty, newest first.
-func (r *Resolver) ListParts(ctx context.Context, checkpoint chain.Sequence) (parts []Part, _ error) {
-	positions := bucketlist.ListDeepParts(checkpoint, r.firstLevel)
+func (r *Resolver) ListParts(ctx context.Context, checkpoint chain.Sequence) ([]Part, error) {
+	parts, err := r.resolveParts(ctx, bucketlist.ListDeepParts(checkpoint, r.firstLevel))
+	if err != nil {
+		return nil, fmt.Errorf("list the deep buckets of ledger %d: %w", checkpoint, err)
+	}
+	return parts, nil
+}
+
+// ListLookupInputs is ListParts for bucketlist.Position.ListLookupInputs.
+func (r *Resolver) ListLookupInputs(ctx context.Context, part Part) ([]Part, error) {
+	return r.resolveParts(ctx, part.ListLookupInputs(r.firstLevel))
+}
+
+func (r *Resolver) resolveParts(ctx context.Context, positions []bucketlist.Position) (parts []Part, _ error) {
 	states := make([]*Levels, len(positions))
 	var group errgroup.Group
 	for index, position := range positions {
@@ -195,7 +207,7 @@ func (r *Resolver) ListParts(ctx context.Context, checkpoint chain.Sequence) (pa
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("list the deep buckets of ledger %d: %w", checkpoint, err)
+		return nil, err
 	}
 	for index, position := range positions {
 		part := Part{Position: position, Hash: states[index][position.Level].Snap}

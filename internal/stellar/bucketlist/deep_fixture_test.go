@@ -161,15 +161,33 @@ type fakeDeepSource struct {
 	// queryErr, if set, fails every query.
 	queryErr  error
 	missCount int
+	openCount int
 }
 
 func (s *fakeDeepSource) GetLevels(checkpoint chain.Sequence) (*[LevelCount]Level, error) {
 	return s.history.levels[checkpoint], nil
 }
 
+func replaceByInputs(positions []Position, firstLevel int) (replaced []Position) {
+	for _, position := range positions {
+		if position.HasLookupInputs(firstLevel) {
+			replaced = append(replaced, position.ListLookupInputs(firstLevel)...)
+		} else {
+			replaced = append(replaced, position)
+		}
+	}
+	return replaced
+}
+
 func (s *fakeDeepSource) OpenParts(checkpoint chain.Sequence) (RemoteParts, error) {
 	parts := &fakeParts{source: s}
-	for _, position := range ListDeepParts(checkpoint, s.firstLevel) {
+	positions := ListDeepParts(checkpoint, s.firstLevel)
+	// In turn, no snap, the deep snaps and their inputs too are replaced by their inputs.
+	for range (s.openCount + checkpoint.CheckpointIndex()) % 3 {
+		positions = replaceByInputs(positions, s.firstLevel)
+	}
+	s.openCount++
+	for _, position := range positions {
 		if hash := s.history.getHash(position); !hash.IsZero() {
 			served, err := s.history.directory.OpenServed(context.Background(), hash, s.history.fetchBucket)
 			if err != nil {

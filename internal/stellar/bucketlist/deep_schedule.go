@@ -65,6 +65,17 @@ func ListCurrInputs(checkpoint chain.Sequence, level int) (inputs []Position) {
 	return inputs
 }
 
+// HasLookupInputs reports whether p is a snap that is deeper than firstLevel, for which smaller buckets may answer.
+func (p Position) HasLookupInputs(firstLevel int) bool { return !p.IsCurr && p.Level > firstLevel }
+
+// ListLookupInputs returns, newest first, the snaps that hold every change in p, if it HasLookupInputs. Some may be empty.
+func (p Position) ListLookupInputs(firstLevel int) []Position {
+	if !p.HasLookupInputs(firstLevel) || getLastSpill(p.Checkpoint, p.Level) == 0 {
+		return nil
+	}
+	return ListCurrInputs(p.GetCommitCheckpoint(), p.Level)
+}
+
 // GetMergeVersionLedger returns the ledger whose protocol decides whether the merge that is pending into a
 // level after ledger has shadows: the newest one in the snap of the level above. It returns 0 if no merge is pending.
 func GetMergeVersionLedger(ledger chain.Sequence, level int) chain.Sequence {
@@ -86,8 +97,9 @@ func HasShadows(protocolVersion uint32) bool { return protocolVersion < versionW
 // files a DeepSource may read while a list advances through ledgers, which follow a checkpoint.
 func ListDeepCheckpoints(ledgers chain.Range, firstLevel int) (checkpoints []chain.Sequence) {
 	start := ledgers.First - 1
-	for _, part := range ListDeepParts(start, firstLevel) {
-		checkpoints = append(checkpoints, part.Checkpoint)
+	for parts := ListDeepParts(start, firstLevel); len(parts) > 0; parts = parts[1:] {
+		checkpoints = append(checkpoints, parts[0].Checkpoint)
+		parts = append(parts, parts[0].ListLookupInputs(firstLevel)...)
 	}
 	for level := firstLevel; level < LevelCount; level++ {
 		for ledger := start; ledger <= ledgers.Last && ledger >= start; ledger = getCommitLedger(ledger, level) {

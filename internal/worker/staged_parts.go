@@ -1,0 +1,135 @@
+package worker
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/source/deeplevels"
+	"ledgersync/internal/wire/storeclient"
+)
+
+// stagingDelay is how long a large snap may lag before its inputs are asked. It keeps a small state from loading both.
+const stagingDelay = 500 * time.Millisecond
+
+// stagedPart is a deep bucket that answers lookups. A large snap takes a store half a minute to load, or
+// minutes on a slow one. Until then its inputs answer for it: they hold the same changes, and load four times as fast.
+type stagedPart struct {
+	deeplevels.Part
+	source *deepSource
+	bucket *remoteBucket
+	// loadErr is set when loaded is closed.
+	loaded  chan struct{}
+	loadErr error
+	// inputs is nil until all of them can answer.
+	inputs atomic.Pointer[stagedParts]
+}
+
+// stagedParts implements bucketlist.RemoteParts. It is in the order of bucketlist.ListDeepParts.
+type stagedParts []*stagedPart
+
+// startParts has the stores load listed.
+func (d *deepSource) startParts(listed []deeplevels.Part) stagedParts {
+	parts := make(stagedParts, len(listed))
+	for index, part := range listed {
+		started := &stagedPart{Part: part, source: d, bucket: d.openPart(part), loaded: make(chan struct{})}
+		parts[index] = started
+		d.getLease().worker.leaseGroup.Go(func() {
+			defer close(started.loaded)
+			started.loadErr = started.bucket.Load()
+		})
+	}
+	return parts
+}
+
+// waitForStart is waitUntilUsable for the parts of a lease's state.
+func (p stagedParts) waitForStart(l *lease) error {
+	startTime := time.Now()
+	err := p.waitUntilUsable(l.ctx)
+	if time.Since(startTime) > storeclient.KeepAliveInterval {
+		l.hasUnusualStart.Store(true)
+	}
+	return err
+}
+
+// waitUntilUsable returns once each part or its inputs can answer. It first waits for
+// the parts without inputs, whose loads the inputs of the others would only delay.
+func (p stagedParts) waitUntilUsable(ctx context.Context) error {
+	for _, hasInputs := range [...]bool{false, true} {
+		group, ctx := errgroup.WithContext(ctx)
+		for _, part := range p {
+			if part.HasLookupInputs(part.source.firstLevel) == hasInputs {
+				group.Go(func() error { return part.waitUntilUsable(ctx) })
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitUntilUsable reports only the failure of p's own load, since the inputs are merely faster.
+func (p *stagedPart) waitUntilUsable(ctx context.Context) error {
+	inputsUsable := make(chan struct{})
+	if p.HasLookupInputs(p.source.firstLevel) {
+		p.source.getLease().worker.leaseGroup.Go(func() {
+			if wait.Sleep(ctx, stagingDelay) && !p.isLoaded() && p.stageInputs(ctx) == nil {
+				close(inputsUsable)
+			}
+		})
+	}
+	select {
+	case <-p.loaded:
+		return p.loadErr
+	case <-inputsUsable:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (p *stagedPart) stageInputs(ctx context.Context) error {
+	listed, err := p.source.resolver.ListLookupInputs(p.source.getLease().ctx, p.Part)
+	if err != nil {
+		return err
+	}
+	if p.isLoaded() || ctx.Err() != nil {
+		return context.Canceled
+	}
+	inputs := p.source.startParts(listed)
+	if err := inputs.waitUntilUsable(ctx); err != nil {
+		return err
+	}
+	p.inputs.Store(&inputs)
+	return nil
+}
+
+func (p *stagedPart) isLoaded() bool {
+	select {
+	case <-p.loaded:
+		return p.loadErr == nil
+	default:
+		return false
+	}
+}
+
+// appendBuckets appends the buckets that answer for p at present, newest first.
+func (p stagedParts) appendBuckets(buckets remoteParts) remoteParts {
+	for _, part := range p {
+		if inputs := part.inputs.Load(); inputs != nil && !part.isLoaded() {
+			buckets = inputs.appendBuckets(buckets)
+		} else {
+			buckets = append(buckets, part.bucket)
+		}
+	}
+	return buckets
+}
+
+// Query implements bucketlist.RemoteParts.
+func (p stagedParts) Query(query []byte, isMiss bool) ([][]byte, error) {
+	return p.appendBuckets(nil).Query(query, isMiss)
+}

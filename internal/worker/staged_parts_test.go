@@ -1,0 +1,105 @@
+package worker
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net/http"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgersync/internal/source/deeplevels"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/testutil/bubble"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
+)
+
+// namedStates is a deeplevels.Source in which the hash of each snap up to level 7 is its level and its last spill.
+type namedStates struct{}
+
+func (namedStates) buildState(checkpoint chain.Sequence) *archive.State {
+	state := &archive.State{CurrentLedger: checkpoint}
+	for level := range 8 {
+		if spill := checkpoint &^ (2<<(2*level) - 1); spill > 0 {
+			state.Levels[level].Snap[0] = byte(level)
+			binary.BigEndian.PutUint32(state.Levels[level].Snap[1:], uint32(spill))
+		}
+	}
+	return state
+}
+
+func (s namedStates) GetHeaders(_ context.Context, checkpoint chain.Sequence) ([]chain.Ledger, error) {
+	return []chain.Ledger{{Sequence: checkpoint, StateHash: s.buildState(checkpoint).ComputeHash()}}, nil
+}
+
+func (s namedStates) GetState(_ context.Context, checkpoint *chain.Ledger) ([]byte, error) {
+	return s.buildState(checkpoint.Sequence).Encode(), nil
+}
+
+// serveLevels answers with the level of each bucket. It loads one of level L until loadedLevels[L] is closed.
+func serveLevels(loadedLevels map[byte]chan struct{}) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		hash, _ := chain.ParseHash(path.Base(request.URL.Path))
+		for loaded := loadedLevels[hash[0]]; loaded != nil; {
+			select {
+			case <-loaded:
+				loaded = nil
+			case <-request.Context().Done():
+				return
+			case <-time.After(transport.KeepAliveInterval / 4):
+				response.WriteHeader(http.StatusProcessing)
+			}
+		}
+		_ = segment.EncodeWrites(response, func(reply io.Writer) error {
+			_, err := reply.Write(append(storeclient.AppendAnswerHeader(nil, hash, 1, 0), hash[0]))
+			return err
+		})
+	}
+}
+
+func TestInputsAnswerUntilTheirSnapIsLoaded(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
+		requireNoError(t, err)
+		options := Options{Name: "worker-0", Directory: t.TempDir(), Coordinators: []string{"unused:1"}}
+		options.Credentials = credentials.WithDialer(t.Dial)
+		w, err := newWorker(options, newMemoryPlan(MinMemoryBytes, 1), vfs.OS{})
+		requireNoError(t, err)
+		t.Cleanup(w.leaseGroup.Wait)
+		loadedLevels, listener := map[byte]chan struct{}{6: make(chan struct{}), 7: make(chan struct{})}, t.Listen()
+		go func() { _ = transport.Serve(t.Context(), listener, credentials, serveLevels(loadedLevels)) }()
+		member := protocol.Member{Name: "a", Address: listener.Addr().String()}
+		w.stores = []protocol.StoreInfo{{Member: member, Connected: true, Writable: true}}
+		r := &replayer{}
+		r.lease.Store(&lease{worker: w, node: &node{identity: protocol.Identity{SegmentSize: testSegmentSize}}, ctx: t.Context()})
+		deep := &deepSource{replayer: r, firstLevel: bucketlist.MinDeepLevel}
+		deep.resolver = deeplevels.NewResolver(namedStates{}, deep.firstLevel)
+
+		// Each level from 4 to 7 has just spilled, so the parts are two snaps of each. The first snaps of a chain have two inputs.
+		parts, err := deep.OpenParts(65_599)
+		requireNoError(t, err)
+		requireLevels := func(expected ...[]byte) {
+			t.Helper()
+			answers, err := parts.Query(make([]byte, 8), false)
+			requireNoError(t, err)
+			requireEqual(t, "levels that answered", slices.Concat(expected...), slices.Concat(answers...))
+		}
+		small := []byte{4, 4, 5, 5}
+		requireLevels(small, slices.Repeat([]byte{5}, 2*4+16+6))
+		close(loadedLevels[6])
+		time.Sleep(time.Second)
+		requireLevels(small, slices.Repeat([]byte{6}, 2+4+2))
+		close(loadedLevels[7])
+		time.Sleep(time.Second)
+		requireLevels(small, []byte{6, 6, 7, 7})
+	})
+}
