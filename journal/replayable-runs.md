@@ -32,6 +32,7 @@ of a computation, which one thread had at most every 10 ms. The race step builds
 | Pools, weak pointers, finalizers and cleanups | A collection has no effect on them |
 | Starvation mode of `sync.Mutex` | Its clock is constant |
 | The shared cache of chains | A run that has generated an input executes itself again. The run without faults has a process and a seed of its own |
+| The clock in the initializer of a variable | **Missed at first.** The checker takes the origin of its history there, so the times in a violation differed between replays with equal hashes. Outside the bubble the clock now stands at the start of the run |
 | Paths | A child has its own current directory, and `PWD=/proc/self/cwd` |
 | Modification times | One that the kernel has set reads as the start of the run. The checker had recognized a damaged bucket by inode and time, which a replacement within one clock tick could match; it now reads the first byte |
 | Cores, memory, descriptors, free space, CPU time, directory order | Constants, or absent |
@@ -49,6 +50,8 @@ A run's hash covers the time and bytes of every network write and log record. Th
 | The same 48 on two cores, on tmpfs, with another umask and descriptor limit | 48 | 0 |
 | Ten scenario files of full size, and seed 1 | 26 | 0 |
 | Seeds 1 to 3 of 17 kinds, after the new segment format | 51 | 0 |
+
+Of 510 further runs, `zone-8` failed. Alone and with an empty cache it failed again, with the same hash. Its cause was in the product, and is fixed.
 
 All of these ran on one machine, so equality on another rests on the list above.
 

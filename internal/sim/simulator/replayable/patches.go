@@ -1,5 +1,7 @@
 package replayable
 
+import "fmt"
+
 // patch replaces each of count occurrences of original in a file under GOROOT/src.
 type patch struct {
 	path, original, replacement string
@@ -70,7 +72,8 @@ var patches = []patch{
 	{"runtime/proc.go", "newg = malg(stackMin)", "newg = malg(int32(startingStackSize) - stackSystem)", 1},
 	follow("runtime/stack.go", "func shrinkstack(gp *g) {", "return"),
 
-	// The machine.
+	// The machine. Outside the bubble, as in the initializer of a variable, the clock stands at StartTime.
+	{"runtime/time.go", "return time_now()", fmt.Sprintf("return %d, 0, 0", StartTime.Unix()), 1},
 	follow("runtime/debug.go", "func NumCPU() int {", "return 1"),
 	follow("syscall/syscall_linux.go", "func RawSyscall6(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err Errno) {",
 		"if emulateCall(trap, a2) { return }"),

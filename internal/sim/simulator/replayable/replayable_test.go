@@ -18,6 +18,8 @@ import (
 	"time"
 )
 
+var initializationTime = time.Now()
+
 func TestSeedFixesTheOrderOfEvents(t *testing.T) {
 	if os.Getenv(seedVariable) != "" {
 		Run(t, func(*testing.T) { fmt.Printf("%x\n", hashEvents()) })
@@ -79,7 +81,7 @@ func hashEvents() []byte {
 		})
 	}
 	time.Sleep(time.Minute)
-	record(listKeysOfLargeMap())
+	record(listKeysOfLargeMap(), time.Since(initializationTime))
 	cancel()
 	group.Wait()
 	return digest.Sum(nil)
