@@ -94,7 +94,7 @@ func (m *machine) excuseSlowVoters() {
 	if m.timeout == FailureTimeout || !m.heartbeatTime.Equal(g.tickTime) {
 		return
 	}
-	term := g.BasicStatus().HardState.GetTerm()
+	term := g.BasicStatus().GetTerm()
 	for _, voter := range slices.Concat(g.last.Voters, g.last.PreviousVoters) {
 		if p := m.peers[voter.ProcessID]; p != nil && m.now.Sub(p.replyTime) < p.getTimeout() && !p.isDisconnected {
 			_ = g.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(voter.RaftID), To: new(g.raftID), Term: new(term)})

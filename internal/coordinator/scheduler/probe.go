@@ -238,7 +238,7 @@ func (s *Scheduler) endProbe(now time.Time, r *round, p *probe, hasGoodCopy bool
 	switch {
 	case p.hasPassed():
 		w.fault, w.passedParts[r.part] = fault{}, true
-	case hasGoodCopy && w.fault.roundCount > 0 && !(r.isTest && p.isSuspect):
+	case hasGoodCopy && w.fault.roundCount > 0 && (!r.isTest || !p.isSuspect):
 		// Only the worker's own tests count again. They follow its backoff, so one short outage cannot fail several.
 	case hasGoodCopy:
 		w.fault = fault{roundCount: w.fault.roundCount + 1, since: cmp.Or(w.fault.since, now), part: r.part, message: message}
