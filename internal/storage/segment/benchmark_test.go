@@ -52,6 +52,9 @@ func BenchmarkSegment(b *testing.B) {
 			_, _, err := segment.CopyValidated(io.Discard, bytes.NewReader(file))
 			return err
 		})
+		runPerItem("scan", func() error {
+			return reader.VisitLedgers(source.GetRange(), func(*segment.LocatedLedger) bool { return true })
+		})
 		runPerItem("check", func() error { return reader.CheckContent(b.Context()) })
 
 		b.Run(load.name+"/read-transaction", func(b *testing.B) {
@@ -62,9 +65,7 @@ func BenchmarkSegment(b *testing.B) {
 				}
 			}
 			for sequence := chain.Sequence(1); b.Loop(); sequence = sequence%255 + 1 {
-				ledger, err := reader.ReadLedger(sequence)
-				requireNoError(b, err)
-				_, _, err = ledgerview.FindTransaction(&ledger, source.NetworkID, hashes[sequence])
+				_, err := reader.ReadExcerpt(sequence, &ledgerview.Selection{Hash: hashes[sequence], MetaScope: ledgerview.MetaOfAll}, nil)
 				requireNoError(b, err)
 			}
 		})
