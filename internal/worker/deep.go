@@ -147,6 +147,11 @@ func (d *deepSource) OpenBucket(checkpoint chain.Sequence, hash chain.Hash, hasS
 	return d.getNewBucket(segment.ObjectID{Checkpoint: checkpoint, Hash: hash}, hasShadows, false)
 }
 
+// GetProtocolVersion implements bucketlist.DeepSource.
+func (d *deepSource) GetProtocolVersion(ledger chain.Sequence) (uint32, error) {
+	return d.resolver.GetProtocolVersion(d.getLease().ctx, ledger)
+}
+
 // OpenScanned implements bucketlist.DeepSource.
 func (d *deepSource) OpenScanned(position bucketlist.Position, hash chain.Hash) bucketlist.RemoteParts {
 	return remoteParts{d.openPart(deeplevels.Part{Position: position, Hash: hash})}

@@ -84,8 +84,8 @@ func (p *evictionPass) scanFrom(position scanPosition) (scanPosition, error) {
 
 // scanBucket visits whole records until it has read minBytes or the bucket ends. It skips a bucket that precedes contracts.
 func (p *evictionPass) scanBucket(start scanPosition, minBytes int64) (endOffset int64, err error) {
-	version, _, err := p.live.DescribeBucket(start.BucketID)
-	if err != nil || version < ProtocolContracts {
+	sizeBytes, err := p.live.MeasureIfNewer(start.BucketID, ProtocolContracts)
+	if err != nil || sizeBytes == 0 {
 		return start.offset, err
 	}
 	if endOffset, err = p.live.SkipRecords(start.BucketID, start.offset, minBytes); err != nil {

@@ -49,12 +49,12 @@ func (s *evictionScan) run(iterator evictionIterator) (evictionIterator, error) 
 	}
 	start, remainingBytes := iterator.BucketID, int64(s.settings.EvictionScanSize)
 	for range 2 * bucketlist.LevelCount {
-		version, _, err := s.list.DescribeBucket(iterator.BucketID)
+		// Older buckets hold no contract entries, and do not count.
+		sizeBytes, err := s.list.MeasureIfNewer(iterator.BucketID, versionWithSoroban)
 		if err != nil {
 			return iterator, err
 		}
-		// Older buckets hold no contract entries, and do not count.
-		if version >= versionWithSoroban {
+		if sizeBytes > 0 {
 			if remainingBytes > 0 {
 				endOffset, err := s.scanBucket(iterator, remainingBytes)
 				if err != nil {

@@ -23,6 +23,17 @@ type scanForecaster struct {
 	isRunning atomic.Bool
 }
 
+// findScannedBucket is bucketlist.DeepOptions.FindScanned. Each ledger writes the iterator, so level 0 has it.
+func findScannedBucket(local *bucketlist.List) (_ bucketlist.BucketID, isFound bool) {
+	changes := changeSet{live: local}
+	changes.begin(local.Ledger()+1, 0)
+	stored, err := changes.readSetting(xdr.ConfigSettingIdConfigSettingEvictionIterator)
+	if err != nil {
+		return bucketlist.BucketID{}, false
+	}
+	return convertIterator(stored.EvictionIterator).BucketID, true
+}
+
 // startIfDue starts a forecast for the ledgers after those of live, up to horizon.
 func (f *scanForecaster) startIfDue(live *bucketlist.List, horizon chain.Sequence) {
 	ledger := live.Ledger()
@@ -58,11 +69,12 @@ func simulateScan(forecast *bucketlist.ScanForecast, settings *xdr.StateArchival
 		}
 		remainingBytes := chain.CheckpointLedgers * int64(settings.EvictionScanSize)
 		for range 2 * bucketlist.LevelCount {
-			version, sizeBytes, err := forecast.DescribeBucket(bucketlist.Position{Checkpoint: checkpoint, BucketID: iterator.BucketID})
+			position := bucketlist.Position{Checkpoint: checkpoint, BucketID: iterator.BucketID}
+			sizeBytes, err := forecast.MeasureIfNewer(position, versionWithSoroban)
 			if err != nil {
 				return
 			}
-			if version >= versionWithSoroban {
+			if sizeBytes > 0 {
 				if iterator.offset+remainingBytes <= sizeBytes {
 					iterator.offset += remainingBytes
 					break

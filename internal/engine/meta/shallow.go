@@ -25,6 +25,7 @@ func loadShallowState(
 ) (state, error) {
 	loaded := state{version: version}
 	options.SkipsResidents = true
+	options.FindScanned = findScannedBucket
 	options.MaxCacheBytes /= 2 // Contract data has a cache of its own.
 	var group errgroup.Group
 	group.Go(func() (err error) {

@@ -72,6 +72,10 @@ func (l deepList) OpenParts(checkpoint chain.Sequence) (bucketlist.RemoteParts, 
 	return parts, err
 }
 
+func (l deepList) GetProtocolVersion(ledger chain.Sequence) (uint32, error) {
+	return l.resolver.GetProtocolVersion(l.archive.t.Context(), ledger)
+}
+
 func (l deepList) OpenScanned(_ bucketlist.Position, hash chain.Hash) bucketlist.RemoteParts {
 	l.archive.scanCount.Add(1)
 	return servedParts{l.archive, []chain.Hash{hash}}

@@ -50,8 +50,8 @@ type Resolver struct {
 // resolvedFiles is what the resolvers of both lists share.
 type resolvedFiles struct {
 	fetches singleflight.Group
-	// states holds the *provenLists of checkpoints, and hasShadows the result of HasShadows by ledger.
-	states, hasShadows sync.Map
+	// states holds the *provenLists of checkpoints, and versions the protocols of ledgers.
+	states, versions sync.Map
 }
 
 // provenLists is a state file without its pending merges. An absent hot archive is empty.
@@ -142,13 +142,19 @@ func (r *Resolver) HasShadows(ctx context.Context, ledger chain.Sequence, level 
 			return false, err
 		}
 	}
-	return fetchOnce(r, &r.hasShadows, decisive, func() (bool, error) {
-		headers, err := r.source.GetHeaders(ctx, decisive.Checkpoint())
+	version, err := r.GetProtocolVersion(ctx, decisive)
+	return bucketlist.HasShadows(version), err
+}
+
+// GetProtocolVersion returns the protocol in the header of a ledger.
+func (r *Resolver) GetProtocolVersion(ctx context.Context, ledger chain.Sequence) (uint32, error) {
+	return fetchOnce(r, &r.versions, ledger, func() (uint32, error) {
+		headers, err := r.source.GetHeaders(ctx, ledger.Checkpoint())
 		if err != nil {
-			return false, err
+			return 0, err
 		}
-		header, err := archive.ParseHeader(headers[decisive-headers[0].Sequence].Header)
-		return bucketlist.HasShadows(header.Version), err
+		header, err := archive.ParseHeader(headers[max(ledger, headers[0].Sequence)-headers[0].Sequence].Header)
+		return header.Version, err
 	})
 }
 

@@ -24,6 +24,8 @@ type DeepSource interface {
 	OpenParts(checkpoint chain.Sequence) (RemoteParts, error)
 	// OpenBucket returns a deep bucket that is new at checkpoint. It must not block.
 	OpenBucket(checkpoint chain.Sequence, hash chain.Hash, hasShadows bool) chain.RemoteBucket
+	// GetProtocolVersion returns the protocol in the header of a ledger.
+	GetProtocolVersion(ledger chain.Sequence) (uint32, error)
 	// OpenScanned returns the one bucket at position, which has hash. It must not block.
 	OpenScanned(position Position, hash chain.Hash) RemoteParts
 }
@@ -35,6 +37,9 @@ type DeepOptions struct {
 	HotArchiveSource DeepSource
 	// SkipsResidents omits the fetch of all offers and pools, which only execution reads without naming them.
 	SkipsResidents bool
+	// FindScanned, unless it is nil, returns the bucket that the first scan will read, given a list with only the
+	// local levels. The stores then load that bucket at the same time as the parts.
+	FindScanned func(local *List) (id BucketID, isFound bool)
 	// FirstLevel is at least MinDeepLevel.
 	FirstLevel int
 	// MaxCacheBytes bounds the answers of Source that the list keeps, apart from the pinned ones. Larger resident entries go to a file.
@@ -85,9 +90,15 @@ func restoreShallow(
 	}
 	var list *List
 	var remote *remoteState
+	scans := newRemoteScans(options.Source)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		list, err = restoreList(ctx, directory, ledger, local, source.GetBucket, nil)
+		if err == nil && options.FindScanned != nil {
+			if id, isFound := options.FindScanned(list); isFound {
+				scans.startLoad(Position{ledger, id}, options.FirstLevel, &levels)
+			}
+		}
 		return err
 	})
 	group.Go(func() (err error) {
@@ -101,7 +112,7 @@ func restoreShallow(
 		remote.getResident().Release()
 		return nil, err
 	}
-	list.deep = deepState{DeepOptions: options, remote: remote, scans: newRemoteScans(options.Source)}
+	list.deep = deepState{DeepOptions: options, remote: remote, scans: scans}
 	list.levels[last].snap = newStub(levels[last].Snap, false)
 	list.setDeepLevels(deepLevels)
 	list.updateHash(LevelCount, true)

@@ -200,6 +200,10 @@ func (s *fakeDeepSource) OpenParts(checkpoint chain.Sequence) (RemoteParts, erro
 	return parts, nil
 }
 
+func (s *fakeDeepSource) GetProtocolVersion(ledger chain.Sequence) (uint32, error) {
+	return s.history.getVersion(ledger), nil
+}
+
 func (s *fakeDeepSource) OpenScanned(position Position, hash chain.Hash) RemoteParts {
 	if expected := s.history.getHash(position); hash != expected {
 		s.t.Errorf("hash of %+v: expected %s, actual %s", position, expected, hash)

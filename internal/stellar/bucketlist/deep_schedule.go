@@ -90,6 +90,15 @@ func GetMergeVersionLedger(ledger chain.Sequence, level int) chain.Sequence {
 	return last
 }
 
+// GetNewestLedger returns the newest ledger whose changes a bucket from FirstProvableLevel has, and
+// whose protocol is therefore its version. It returns 0 for an empty bucket.
+func (p Position) GetNewestLedger() chain.Sequence {
+	if !p.IsCurr {
+		return GetMergeVersionLedger(p.Checkpoint, p.Level+1)
+	}
+	return GetMergeVersionLedger(max(getLastSpill(p.Checkpoint, p.Level-1), 1)-1, p.Level)
+}
+
 // HasShadows reports whether the merges of a protocol version omit shadowed entries.
 func HasShadows(protocolVersion uint32) bool { return protocolVersion < versionWithoutShadows }
 
@@ -102,6 +111,7 @@ func ListDeepCheckpoints(ledgers chain.Range, firstLevel int) (checkpoints []cha
 		parts = append(parts, parts[0].ListLookupInputs(firstLevel)...)
 	}
 	for level := firstLevel; level < LevelCount; level++ {
+		checkpoints = append(checkpoints, Position{start, BucketID{Level: level, IsCurr: true}}.GetNewestLedger().Checkpoint())
 		for ledger := start; ledger <= ledgers.Last && ledger >= start; ledger = getCommitLedger(ledger, level) {
 			checkpoints = append(checkpoints, GetMergeVersionLedger(ledger, level).Checkpoint(), GetNextDeepChange(ledger, level))
 		}

@@ -276,6 +276,15 @@ func TestDeepScheduleMatchesAList(t *testing.T) {
 			if snap := list.levels[level-1].snap; snap.getRecordCount() > 0 {
 				expected = chain.Sequence(binary.BigEndian.Uint32(snap.getRecord(0).getPayload()))
 			}
+			for _, id := range []BucketID{{level, true}, {level, false}} {
+				var newest chain.Sequence
+				if described := list.getBucket(id); described.getRecordCount() > 0 {
+					newest = chain.Sequence(binary.BigEndian.Uint32(described.getRecord(0).getPayload()))
+				}
+				if actual := (Position{ledger, id}).GetNewestLedger(); actual != newest {
+					t.Fatalf("newest ledger of %+v at %d: expected %d, actual %d", id, ledger, newest, actual)
+				}
+			}
 			if actual := GetMergeVersionLedger(ledger, level); actual != expected {
 				t.Fatalf("GetMergeVersionLedger(%d, %d): expected %d, actual %d", ledger, level, expected, actual)
 			}

@@ -32,6 +32,7 @@ func RestoreShallowHotArchive(
 ) (*List, error) {
 	options.Source = options.HotArchiveSource
 	options.SkipsResidents = true
+	options.FindScanned = nil
 	return restoreShallow(ctx, directory, state.CurrentLedger, markEmptyMerges(*state.HotArchive), source, options)
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -26,6 +27,8 @@ func newRemoteScans(source DeepSource) *remoteScans {
 // scannedBucket is one deep bucket. A scan needs only its record boundaries and the records that it evicts, which are 1% of its bytes.
 type scannedBucket struct {
 	parts RemoteParts
+	// getVersion returns the bucket's version without a load, or an error.
+	getVersion func() (uint32, error)
 	// lastCheckpoint is the newest checkpoint for which it was opened. remoteScans.mutex guards it.
 	lastCheckpoint chain.Sequence
 
@@ -42,10 +45,25 @@ func (s *remoteScans) openBucket(position Position, hash chain.Hash) *scannedBuc
 	opened := s.buckets[hash]
 	if opened == nil {
 		opened = &scannedBucket{parts: s.source.OpenScanned(position, hash)}
+		opened.getVersion = func() (uint32, error) { return s.source.GetProtocolVersion(position.GetNewestLedger()) }
 		s.buckets[hash] = opened
 	}
 	opened.lastCheckpoint = max(opened.lastCheckpoint, position.Checkpoint)
 	return opened
+}
+
+// startLoad has the stores load the bucket at position in the background, if it is remote. The scan repeats a load that fails.
+func (s *remoteScans) startLoad(position Position, firstLevel int, levels *archive.Levels) {
+	if position.Level < firstLevel-1 || position.Level >= LevelCount || position.Level < firstLevel && position.IsCurr {
+		return
+	}
+	hash := levels[position.Level].Snap
+	if position.IsCurr {
+		hash = levels[position.Level].Curr
+	}
+	if !hash.IsZero() {
+		go func() { _, _, _ = s.openBucket(position, hash).describe() }()
+	}
 }
 
 // dropReplaced forgets the buckets that l, which has just spilled into its deep levels, cannot scan any more.
@@ -101,6 +119,23 @@ func (b *scannedBucket) describe() (version uint32, sizeBytes int64, _ error) {
 		return 0, 0, err
 	}
 	return layout.version &^ hotArchiveFlag, layout.sizeBytes, nil
+}
+
+// measureIfNewer is List.MeasureIfNewer. An old bucket may have gigabytes, and is not loaded if a header gives its version.
+func (b *scannedBucket) measureIfNewer(minVersion uint32) (sizeBytes int64, _ error) {
+	b.mutex.Lock()
+	isLoaded := b.layout != nil
+	b.mutex.Unlock()
+	if !isLoaded {
+		if version, err := b.getVersion(); err == nil && version < minVersion {
+			return 0, nil
+		}
+	}
+	version, sizeBytes, err := b.describe()
+	if version < minVersion {
+		return 0, err
+	}
+	return sizeBytes, err
 }
 
 // findBoundary returns the first offset from target on at which a record starts, or else the size of the bucket.
@@ -175,13 +210,13 @@ func (l *List) NewScanForecast() *ScanForecast {
 	return f
 }
 
-// DescribeBucket is List.DescribeBucket at a checkpoint, which must not decrease from call to call.
-func (f *ScanForecast) DescribeBucket(position Position) (version uint32, sizeBytes int64, _ error) {
+// MeasureIfNewer is List.MeasureIfNewer at a checkpoint, which must not decrease from call to call.
+func (f *ScanForecast) MeasureIfNewer(position Position, minVersion uint32) (sizeBytes int64, _ error) {
 	for GetNextDeepChange(f.checkpoint, f.firstLevel) <= position.Checkpoint {
 		f.checkpoint = GetNextDeepChange(f.checkpoint, f.firstLevel)
 		levels, err := f.scans.source.GetLevels(f.checkpoint)
 		if err != nil {
-			return 0, 0, err
+			return 0, err
 		}
 		for index := f.firstLevel; index < LevelCount; index++ {
 			f.buckets[BucketID{index, true}] = forecastBucket{hash: levels[index].Curr, checkpoint: f.checkpoint}
@@ -189,8 +224,11 @@ func (f *ScanForecast) DescribeBucket(position Position) (version uint32, sizeBy
 		}
 	}
 	described := f.buckets[position.BucketID]
-	if described.hash.IsZero() {
-		return described.version, described.sizeBytes, nil
+	switch {
+	case !described.hash.IsZero():
+		return f.scans.openBucket(Position{described.checkpoint, position.BucketID}, described.hash).measureIfNewer(minVersion)
+	case described.version < minVersion:
+		return 0, nil
 	}
-	return f.scans.openBucket(Position{described.checkpoint, position.BucketID}, described.hash).describe()
+	return described.sizeBytes, nil
 }

@@ -18,11 +18,13 @@ func init() { layoutBlockBytes = 1024 }
 // requireEqualScan compares everything that eviction reads of one deep bucket.
 func requireEqualScan(t *testing.T, random *rand.Rand, keys [][]byte, whole, shallow *List) {
 	id := listBucketIDs()[2*shallow.deep.FirstLevel-1+random.IntN(4)%(2*(LevelCount-shallow.deep.FirstLevel)+1)]
-	expectedVersion, expectedBytes, _ := whole.DescribeBucket(id)
-	actualVersion, actualBytes, err := shallow.DescribeBucket(id)
-	if err != nil || actualVersion != expectedVersion || actualBytes != expectedBytes {
-		t.Fatalf("ledger %d: %+v: expected version %d and %d bytes, actual %d and %d, %v",
-			whole.Ledger(), id, expectedVersion, expectedBytes, actualVersion, actualBytes, err)
+	// The higher versions come first, since a loaded bucket states its own.
+	var expectedBytes int64
+	for _, minVersion := range []uint32{20, 19, 12, 0} {
+		expectedBytes, _ = whole.MeasureIfNewer(id, minVersion)
+		if actual, err := shallow.MeasureIfNewer(id, minVersion); err != nil || actual != expectedBytes {
+			t.Fatalf("ledger %d: %+v from version %d: expected %d bytes, actual %d, %v", whole.Ledger(), id, minVersion, expectedBytes, actual, err)
+		}
 	}
 	for offset := int64(0); offset < expectedBytes; {
 		minBytes := 1 + random.Int64N(1<<random.IntN(12))
@@ -65,8 +67,11 @@ func TestFailedQueryIsNeverAnEmptyBucket(t *testing.T) {
 	list, source := h.restoreShallow(t, nil, h.last, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 1 << 20})
 	source.queryErr = errors.New("the store is away")
 	id, absentKey := BucketID{Level: MinDeepLevel}, getEntryKey(t, newEntryEncoder(newContractData(1<<30))(0))
+	if sizeBytes, err := list.MeasureIfNewer(id, 20); sizeBytes != 0 || err != nil {
+		t.Errorf("a bucket of protocol 19 needs no query: expected 0 bytes, actual %d, %v", sizeBytes, err)
+	}
 	_, _, getErr := list.Get(nil, absentKey)
-	_, _, describeErr := list.DescribeBucket(id)
+	_, describeErr := list.MeasureIfNewer(id, 0)
 	_, sumErr := list.SumBucketSizes()
 	_, skipErr := list.SkipRecords(id, 0, 1)
 	_, locateErr := list.LocateEntries(id, []string{string(absentKey)})
@@ -85,7 +90,7 @@ func TestForecastDescribesLaterDeepBuckets(t *testing.T) {
 		for _, id := range listBucketIDs()[2*MinDeepLevel:] {
 			position := Position{checkpoint, id}
 			expected := len(h.contents[h.getHash(position)])
-			if _, actual, err := forecast.DescribeBucket(position); err != nil || int(actual) != expected {
+			if actual, err := forecast.MeasureIfNewer(position, 0); err != nil || int(actual) != expected {
 				t.Fatalf("size of %+v: expected %d, actual %d, %v", position, expected, actual, err)
 			}
 		}

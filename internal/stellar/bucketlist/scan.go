@@ -51,17 +51,19 @@ func (id BucketID) WasReplacedBy(ledger chain.Sequence) bool {
 	return isSpillLedger(ledger, id.Level)
 }
 
-// DescribeBucket returns the protocol version and the uncompressed size of a bucket. Both are 0 if it is empty.
-// For a deep bucket of a shallow list it waits until a store has loaded that.
-func (l *List) DescribeBucket(id BucketID) (version uint32, sizeBytes int64, _ error) {
+// MeasureIfNewer returns the uncompressed size of a bucket of a live list, or 0 if its protocol version is below minVersion.
+// For a deep bucket of a shallow list it may wait until a store has loaded that.
+func (l *List) MeasureIfNewer(id BucketID, minVersion uint32) (sizeBytes int64, _ error) {
 	if remote := l.openScanned(id); remote != nil {
-		return remote.describe()
+		return remote.measureIfNewer(minVersion)
 	}
-	described := l.getBucket(id)
-	return described.getVersion() &^ hotArchiveFlag, described.SizeBytes(), nil
+	if local := l.getBucket(id); local.getVersion() >= minVersion {
+		return local.SizeBytes(), nil
+	}
+	return 0, nil
 }
 
-// SumBucketSizes returns the uncompressed size of all curr and snap buckets. It may wait as DescribeBucket does.
+// SumBucketSizes returns the uncompressed size of all curr and snap buckets. It may wait as MeasureIfNewer does.
 func (l *List) SumBucketSizes() (int64, error) {
 	var sizeBytes atomic.Int64
 	var group errgroup.Group
