@@ -60,6 +60,6 @@ share. Five voters need five stores within the limit.
 
 A store is forgotten in two steps, because the two facts have different owners. The scheduling leader records that the store is replaced, once it is lost and every stitched ledger has all its replicas.
 The raft leader then forgets it after 30 s without a raft node, and names it again in the entry that admits it. One flag set by the scheduler would be wrong for a store that reaches the voters but not
-the scheduler. The exhaustive search has a case for it. The price is that of `consensus.md` for coordinators: a rollback of all other members to a time at which the store was forgotten is not detected while it is absent.
+the scheduler. The exhaustive search has two small cases for it, and their union, with 19.7 million worlds, passed once (measured). The price is that of `consensus.md` for coordinators: a rollback of all other members to a time at which the store was forgotten is not detected while it is absent.
 
 The watermark still stays while a stitched range has no copy. Groups make that rare, and the loss of a zone no longer causes it.

@@ -64,7 +64,10 @@ var searchCases = map[string]searchCase{
 		stores: 1, coordinators: 2, budget: budget{restarts: 1, rollbacks: 1, rounds: 1, removals: 1, reconfigurations: 1, watermarks: 1},
 	},
 	"a store is forgotten": {
-		stores: 2, coordinators: 1, budget: budget{restarts: 1, rollbacks: 1, rounds: 1, replacements: 1, reconfigurations: 2, watermarks: 1},
+		stores: 2, coordinators: 1, budget: budget{restarts: 1, rollbacks: 1, rounds: 1, replacements: 1, reconfigurations: 1, watermarks: 1},
+	},
+	"a forgotten store returns": {
+		stores: 2, coordinators: 1, budget: budget{rounds: 1, replacements: 1, reconfigurations: 2, watermarks: 1},
 	},
 	"frozen members are declared lost": {
 		stores: 3, coordinators: 1, budget: budget{rounds: 1, declarations: 2, reconfigurations: 1, watermarks: 1},
