@@ -201,7 +201,7 @@ func (b *Builder) addAccount(account [32]byte, flags Flags) {
 	slot := b.findAccount(account)
 	if slot.ledger != b.sequence {
 		slot.ledger, slot.entryIndex = b.sequence, uint32(len(b.entries))
-		b.addKey(Key{Prefix: slot.prefix})
+		b.entries = append(b.entries, Entry{Key: Key{Prefix: slot.prefix &^ droppedPrefixBits}, Ledger: b.sequence})
 	}
 	b.entries[slot.entryIndex].Flags |= flags
 }

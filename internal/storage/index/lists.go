@@ -190,7 +190,7 @@ func markRepeatedMembers(entries []Entry) {
 	var union Flags // of the equal entries before the current one
 	for i := range entries {
 		entry := &entries[i]
-		if entry.Key.getKind() != kindBucket {
+		if keyKind(entry.Key.Prefix>>kindShift) != kindBucket {
 			continue
 		}
 		if i == 0 || entries[i-1].isLess(entry) {

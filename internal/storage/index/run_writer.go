@@ -29,7 +29,7 @@ func (w *runWriter) addEntry(entry *Entry) {
 			last.Flags |= entry.Flags
 			return
 		}
-		if count == maxBlockEntries || last.Key.getKind() != entry.Key.getKind() {
+		if count == maxBlockEntries || (last.Key.Prefix^entry.Key.Prefix)>>kindShift != 0 {
 			w.finishBlock()
 			if len(w.fences) == blocksPerPartition*fenceBytes {
 				w.finishPartition()
