@@ -65,3 +65,29 @@ replies in 6 s, against 2,414.
 
 A second attempt used `large-commit`, with 600 transactions a ledger, on 5 cores, with `query_memory_mb = 512`. 64, 1,000 and 2,000 slow clients paged an account that is in most transactions, and 256 a rarer one, with
 `limit=200`. The peak resident memory was 1.4 and 1.6 GB, with mapped files. Under the defaults, 2,000 slow readers of `/v1/ledgers` held 4.3 GB, against a heap limit of about 6 GB.
+
+## Refusing overload
+
+The budget bounds memory, not time: at four times its capacity a store queued requests until they timed out.
+
+| Option | Why not, or what it costs |
+|---|---|
+| A timeout in the queue | Refuses a few clients on a slow machine, and sees no queue that forms at a disk or a peer |
+| A fixed number of requests | Right for one cost of a request only |
+| The scheduler's delay | Sees only this processor, and a sync would raise it |
+| **As many requests as have finished in the last 100 ms** | Needs a minimum, which then sets the latency of very costly requests and the throughput over slow links |
+
+Only the last was built. Its first version refused a third of 100 downloads that started at one instant on an idle store, so a burst now has 50 ms.
+
+One store on one core, with lookups and past balances arriving at four times the rate that 32 clients reached just before. Three runs of 6 s each, on a loaded machine:
+
+| Version | Capacity | Answers a second | p99 of answers, ms | p99 of refusals, ms | Timeouts |
+|---|---|---|---|---|---|
+| ad0d03ff | 1,571; 1,676; 1,885 | 1,216; 1,380; 1,338 | 13,559; 13,459; 15,214 | Over 10,000 | 13,270 to 17,600 |
+| A window of 200 ms | 1,891; 1,999; 1,850 | 1,819; 2,045; 2,123 | 696; 618; 512 | 74; 41; 79 | 0 |
+| A window of 100 ms, and a yield after admission | 1,377; 2,194; 1,391 | 2,650; 2,092; 1,730 | 352; 604; 689 | 31; 30; 54 | 0 |
+
+Other jobs lowered two capacities of the last row, so those runs had about 2.5 times the true capacity. While other jobs shared its cores, the middle row had a p99 of 1.1 to 8.9 s, with timeouts in one run.
+The likely cause is that requests waited for the processor before they reached the limiter. The yield lets them reach it first; it was not measured apart from the window, nor under that disturbance.
+
+A request that waited for the voters kept its memory, which probably explains why past balances slowed down while the leader was paused. It now releases its memory after 25 ms, and waits for it again afterwards.
