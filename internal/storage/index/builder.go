@@ -27,7 +27,7 @@ var builderPool = sync.Pool{New: func() any { return new(Builder) }}
 func NewBuilder(networkID chain.Hash) *Builder {
 	b := builderPool.Get().(*Builder)
 	b.networkID = networkID
-	b.ledgerKeys.reset()
+	b.resetKeys()
 	return b
 }
 

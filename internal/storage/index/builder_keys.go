@@ -33,8 +33,8 @@ type ledgerKeys struct {
 	participants   participantState
 }
 
-// reset keeps only the buffers of l.
-func (l *ledgerKeys) reset() {
+// resetKeys keeps only the buffers of l.
+func (l *ledgerKeys) resetKeys() {
 	*l = ledgerKeys{
 		envelopes: l.envelopes, usedKeySlots: l.usedKeySlots, participants: l.participants,
 		assets: map[string]*assetState{}, assetContracts: map[[32]byte]struct{}{},

@@ -144,7 +144,9 @@ func (k Key) getKind() keyKind { return keyKind(k.Prefix >> kindShift) }
 func (k keyKind) hasLongSuffix() bool { return k == kindTrustLine || k == kindHolder }
 
 // hasSuffix reports whether the stored keys of the kind may have a suffix.
-func (k keyKind) hasSuffix() bool { return (1<<kindBucket|1<<kindTrustLine|1<<kindHolder)>>(k&7)&1 != 0 }
+func (k keyKind) hasSuffix() bool {
+	return (1<<kindBucket|1<<kindTrustLine|1<<kindHolder)>>(k&7)&1 != 0
+}
 
 // getFlags returns the flags that a search for k selects, or 0 for all entries.
 func (k Key) getFlags() Flags {

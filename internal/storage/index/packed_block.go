@@ -53,8 +53,8 @@ func appendPackedBlock(buffer []byte, entries []Entry) ([]byte, Flags) {
 	writer.writeBits(uint64(layout.prefixOrder), widthBits)
 	writer.writeBits(uint64(layout.ledgerWidth), widthBits)
 	writer.writeBits(uint64(layout.baseLedger), 32)
-	for start, end := 0, 0; start < len(entries); start = end {
-		for end = start + 1; end < len(entries) && entries[end].Key.isEqual(&entries[start].Key); {
+	for start, end := 0, 1; start < len(entries); start, end = end, end+1 {
+		for end < len(entries) && entries[end].Key.isEqual(&entries[start].Key) {
 			end++
 		}
 		if start > 0 {
