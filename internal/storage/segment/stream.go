@@ -14,14 +14,14 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// A stored bucket or header file is a MinLZ stream, or the archive's gzip file if
-// it has more than maxDeferredBytes. The first byte tells them apart.
+// A stored bucket or header file is a MinLZ stream. It is the archive's gzip file if it has more than maxDeferredBytes
+// and is within a segment, or is an object of format 2. The first byte tells them apart.
 const (
 	minLZFirstByte   = 0xff
 	streamBlockBytes = 256 << 10
 )
 
-// maxDeferredBytes is the largest uncompressed file whose gzip is deferred until
+// maxDeferredBytes is the largest uncompressed file of a segment whose gzip is deferred until
 // a client asks for it. That is done in memory, because a reply states its length
 // and may be a range. Only tests change it. See journal/deferred-gzip.md.
 var maxDeferredBytes int64 = 32 << 20

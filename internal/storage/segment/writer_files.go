@@ -115,7 +115,7 @@ func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, state *archive
 		row.kind, row.sizeBytes = kindObject, bucket.SizeBytes()
 		file, err := w.options.CreateObject(id)
 		write := func() error {
-			return WriteObject(file, id, func(content io.Writer) error { return writeBucket(content, bucket) })
+			return WriteObject(file, id, func(content io.Writer) error { return writeStream(content, bucket) })
 		}
 		if err == nil && w.options.DeferObject != nil {
 			w.options.DeferObject(write)

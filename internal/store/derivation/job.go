@@ -49,7 +49,7 @@ func (j *job) loadContent(ctx context.Context, bucket segment.BucketInfo) ([]byt
 	content, _, err := j.loads.Do(ctx, bucket.GetObjectID(), func(ctx context.Context) ([]byte, error) {
 		content := bytes.NewBuffer(make([]byte, 0, min(bucket.SizeBytes, maxMemoryBucketBytes)))
 		var output io.Writer = content
-		if bucket.Storage == segment.StorageMerge {
+		if bucket.Storage != segment.StorageLedgers {
 			output = &limitedWriter{output: content, remainingBytes: j.maxMemoryBucketBytes}
 		}
 		if err := j.runTracked(ctx, func(ctx context.Context) error { return j.deriveContent(ctx, output, bucket) }); err != nil {
@@ -117,13 +117,22 @@ func writeProven(ctx context.Context, output io.Writer, bucket segment.BucketInf
 }
 
 func (j *job) copyFromSegment(ctx context.Context, output io.Writer, bucket segment.BucketInfo) error {
-	stored, merge, err := j.options.Source.OpenStoredFile(ctx, getBucketFile(bucket.Hash), bucket.Checkpoint)
-	if merge != nil {
-		err = errors.New("another replica of its segment has it as a merge")
-	}
+	stored, err := j.openStoredBucket(ctx, bucket)
 	if err != nil {
 		return err
 	}
+	return decodeBucket(output, stored)
+}
+
+func (j *job) openStoredBucket(ctx context.Context, bucket segment.BucketInfo) (io.Reader, error) {
+	stored, merge, err := j.options.Source.OpenStoredFile(ctx, getBucketFile(bucket.Hash), bucket.Checkpoint)
+	if merge != nil {
+		return nil, errors.New("another replica of its segment has it as a merge")
+	}
+	return stored, err
+}
+
+func decodeBucket(output io.Writer, stored io.Reader) error {
 	return segment.DecodeFile(stored, func(content io.Reader) error { return segment.CopyBlocks(output, content) })
 }
 
@@ -140,8 +149,12 @@ func (j *job) listMergeInputs(ctx context.Context, bucket segment.BucketInfo) (_
 	return bucket.ListMergeInputs(state), previous, nil
 }
 
-// openMergeInputs returns the buckets whose merge is bucket, oldest first. Their reads use ctx.
+// openMergeInputs returns the buckets whose merge is bucket, oldest first. Their reads use ctx. An object is its own input.
 func (j *job) openMergeInputs(ctx context.Context, bucket segment.BucketInfo) ([]input, error) {
+	if bucket.Storage == segment.StorageObject {
+		stored, err := j.openStoredBucket(ctx, bucket)
+		return []input{{stored: stored}}, err
+	}
 	hashes, previous, err := j.listMergeInputs(ctx, bucket)
 	if err != nil {
 		return nil, err
@@ -199,6 +212,9 @@ func (j *job) openInput(ctx context.Context, hash chain.Hash, checkpoint chain.S
 
 // mergeInputs writes bucket, and decodes each stored input on a goroutine of its own.
 func mergeInputs(output io.Writer, bucket segment.BucketInfo, inputs []input) error {
+	if bucket.Storage == segment.StorageObject {
+		return decodeBucket(output, inputs[0].stored)
+	}
 	var decoders sync.WaitGroup
 	defer decoders.Wait()
 	readers := make([]io.Reader, len(inputs))
@@ -207,9 +223,7 @@ func mergeInputs(output io.Writer, bucket segment.BucketInfo, inputs []input) er
 			readers[i] = bytes.NewReader(current.content)
 			continue
 		}
-		content := startWriter(&decoders, func(pipe io.Writer) error {
-			return segment.DecodeFile(current.stored, func(content io.Reader) error { return segment.CopyBlocks(pipe, content) })
-		})
+		content := startWriter(&decoders, func(pipe io.Writer) error { return decodeBucket(pipe, current.stored) })
 		defer content.Close()
 		readers[i] = content
 	}

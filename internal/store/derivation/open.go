@@ -72,10 +72,13 @@ type File struct {
 	MemoryBytes int64
 }
 
-// Open derives a bucket. The file is readable until ctx ends, which it must.
+// Open derives a bucket, or re-encodes one with segment.StorageObject. The file is readable until ctx ends, which it must.
 func (d *Deriver) Open(ctx context.Context, bucket segment.BucketInfo, encoding Encoding, access Access) (File, error) {
 	if file, isFound := d.spools.openExistingSpool(ctx, spoolKey{bucket.Hash, encoding}, access); isFound || ctx.Err() != nil {
 		return file, ctx.Err()
+	}
+	if bucket.Storage == segment.StorageObject {
+		d.measuredSizes.Add(bucket.Hash, bucket.SizeBytes)
 	}
 	if access == AccessSize {
 		if inputBytes, err := d.newJob().estimateInputBytes(ctx, bucket, d.maxMemoryBucketBytes); err != nil || inputBytes > d.maxMemoryBucketBytes {

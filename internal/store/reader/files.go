@@ -188,7 +188,7 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File, access 
 		if err := r.CheckSynced(ctx, file.Checkpoint); err != nil {
 			return nil, err
 		}
-		return r.openServedFile(ctx, file, file.Checkpoint, access)
+		return r.openServedFile(ctx, file, segment.BucketInfo{Checkpoint: file.Checkpoint}, access)
 	}
 	bucket, err := findStitched(ctx, r, func(within chain.Range) (segment.BucketInfo, error) {
 		return r.findBucket(ctx, segmentstore.ScopeStitched, file.Bucket, within)
@@ -199,19 +199,22 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File, access 
 	case bucket.IsDerived():
 		return r.deriveBucket(ctx, bucket, derivation.EncodingArchive, access)
 	}
-	return r.openServedFile(ctx, file, bucket.Checkpoint, access)
+	return r.openServedFile(ctx, file, bucket, access)
 }
 
-// openServedFile is OpenSegmentFile for the bytes that an archive serves.
-func (r *Reader) openServedFile(ctx context.Context, file archive.File, checkpoint chain.Sequence, access Access) (*File, error) {
+// openServedFile is OpenSegmentFile for the bytes that an archive serves. For other files than buckets, location has only a Checkpoint.
+func (r *Reader) openServedFile(ctx context.Context, file archive.File, location segment.BucketInfo, access Access) (*File, error) {
 	stored, merge, err := r.openStoredFile(ctx, readFileRequest{
-		File: file, Checkpoint: checkpoint, Scope: segmentstore.ScopeStitched, ChecksMerges: file.Category == archive.CategoryHistory,
+		File: file, Checkpoint: location.Checkpoint, Scope: segmentstore.ScopeStitched, ChecksMerges: file.Category == archive.CategoryHistory,
 	})
 	if merge != nil { // The search has found a replica of an earlier format version.
 		return r.deriveBucket(ctx, *merge, derivation.EncodingArchive, access)
 	}
 	if err != nil || stored.isArchiveFile {
 		return stored, err
+	}
+	if location.Storage == segment.StorageObject { // It is too large for memory.
+		return r.deriveBucket(ctx, location, derivation.EncodingArchive, access)
 	}
 	content := bytes.NewBuffer(make([]byte, 0, stored.SizeBytes))
 	if err := segment.ConvertFile(content, stored); err != nil {
