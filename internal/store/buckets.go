@@ -45,7 +45,9 @@ func (s *server) newBucketFetch(request *http.Request) bucketlist.FetchFunc {
 			consumeErr = segment.ReadConcurrently(content, func(content io.Reader) error { return consume(archive.NewBucketReader(content, hash)) })
 			return consumeErr
 		}
-		consumeFile := func(compressed io.Reader) error { return segment.DecodeFile(compressed, consumeContent) }
+		consumeFile := func(compressed io.Reader) error {
+			return segment.DecodeFile(bucketcache.MeterSource(ctx, compressed), consumeContent)
+		}
 		isFinal := func(err error) bool {
 			_, isDiskError := errors.AsType[*bucketlist.DiskError](consumeErr)
 			return err == nil || isDiskError || ctx.Err() != nil
@@ -80,17 +82,21 @@ func (s *server) newBucketFetch(request *http.Request) bucketlist.FetchFunc {
 }
 
 // useBucket calls use with a bucket of the cache, and sends keep-alives until it has that. It maps the errors of the fetch to those of storeclient.
-func (s *server) useBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash, fetch bucketlist.FetchFunc, use func(*bucketlist.ServedBucket) error) error {
+// rival is as in bucketcache.Cache.UseOrRace.
+func (s *server) useBucket(
+	response http.ResponseWriter, request *http.Request, hash chain.Hash, fetch bucketlist.FetchFunc, rival bucketcache.Rival,
+	use func(*bucketlist.ServedBucket) error,
+) error {
 	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // The cache abandons a fetch that stalls.
 	defer keepAlive.Stop()
 	var isLoaded bool
-	err := s.bucketCache.Use(request.Context(), hash, fetch, func(bucket *bucketlist.ServedBucket) error {
+	err := s.bucketCache.UseOrRace(request.Context(), hash, fetch, rival, func(bucket *bucketlist.ServedBucket) error {
 		keepAlive.Stop()
 		isLoaded = true
 		return use(bucket)
 	})
 	switch {
-	case isLoaded || s.ctx.Err() != nil || errors.Is(err, errNoSettings):
+	case isLoaded || s.ctx.Err() != nil || errors.Is(err, errNoSettings) || errors.Is(err, bucketcache.ErrRivalLoaded):
 		return err
 	case errors.Is(err, bucketcache.ErrNoSpace):
 		return fmt.Errorf("bucket %s: %w: %w", hash, storeclient.ErrDiskFull, err)
@@ -115,8 +121,12 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 		return s.serveSegmentBucket(response, request, hash, checkpoint)
 	}
 	scope := storeclient.BucketScope(request.URL.Query().Get(storeclient.ScopeParameter))
-	if scope == storeclient.ScopeStatus {
+	switch scope {
+	case storeclient.ScopeStatus:
 		_, _ = io.WriteString(response, string(s.getBucketStatus(request.Context(), hash))) // fails only if the client is gone
+		return nil
+	case storeclient.ScopeProgress:
+		_, _ = fmt.Fprint(response, s.bucketCache.GetLoadedBytes(hash)) // likewise
 		return nil
 	}
 	isCached := s.bucketCache.Contains(hash)
@@ -133,14 +143,17 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 	if scope == storeclient.ScopeMirrors && s.mirrors.isEnabled() {
 		fetch = s.newBucketFetch(request)
 	}
-	return s.useBucket(response, request, hash, fetch, func(bucket *bucketlist.ServedBucket) error {
+	return s.useBucket(response, request, hash, fetch, nil, func(bucket *bucketlist.ServedBucket) error {
 		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
-		return output.finish(s.runScheduled(priorityReply, output, func(output io.Writer) error {
-			return segment.EncodeWrites(output, func(content io.Writer) error {
-				_, err := bucket.WriteTo(content)
-				return err
-			})
-		}))
+		return output.finish(s.runScheduled(priorityTransfer, output, func(output io.Writer) error { return encodeBucket(output, bucket) }))
+	})
+}
+
+// encodeBucket writes bucket in the encoding of an object.
+func encodeBucket(output io.Writer, bucket io.WriterTo) error {
+	return segment.EncodeWrites(output, func(content io.Writer) error {
+		_, err := bucket.WriteTo(content)
+		return err
 	})
 }
 
@@ -155,7 +168,8 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 		return err
 	}
 	defer s.credits.takePriorityCredit()()
-	return s.useBucket(response, request, hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
+	fetch, rival := s.newBucketFetch(request), s.findRival(request, hash)
+	return s.useBucket(response, request, hash, fetch, rival, func(bucket *bucketlist.ServedBucket) error {
 		keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A busy store may take longer than the client's stall timeout.
 		// The chunks that have waited for a bucket all ask for its offers at once, and share one reply.
 		shared, err, _ := s.answers.Do(string(hash[:])+string(query), func() (any, error) { return s.encodeAnswer(bucket, query) })
@@ -172,10 +186,10 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 
 // encodeAnswer returns the compressed reply to query.
 func (s *server) encodeAnswer(bucket *bucketlist.ServedBucket, query []byte) ([]byte, error) {
-	startTime, task := time.Now(), s.cores.NewTask()
+	startTime, task := time.Now(), s.lookupCores.NewTask()
 	defer task.Release()
 	if len(query) > 0 {
-		task.Acquire(priorityReply)
+		task.Acquire(priorityNewLookup)
 	}
 	queueTime := time.Since(startTime)
 	var encoded bytes.Buffer
@@ -184,7 +198,11 @@ func (s *server) encodeAnswer(bucket *bucketlist.ServedBucket, query []byte) ([]
 			return err
 		}
 		s.metrics.bucketQueries.Inc()
-		return bucket.WriteAnswer(reply, query)
+		return bucket.WriteAnswer(reply, query, func(read func()) {
+			task.Release()
+			read()
+			task.Acquire(priorityResumedLookup)
+		})
 	})
 	return encoded.Bytes(), err
 }

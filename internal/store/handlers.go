@@ -45,6 +45,7 @@ func (s *server) newHandler() http.Handler {
 		"GET " + storeclient.BucketsPath + "/{hash}":                                         s.handleBucket,
 		"GET " + storeclient.MetaPath + "/{first}/{last}":                                    s.handleStitchedMeta,
 		"POST " + storeclient.BucketsPath + "/{hash}":                                        s.handleBucketQuery,
+		"POST " + storeclient.BucketsPath + "/{hash}" + storeclient.RaceSuffix:               s.handleBucketRace,
 		"GET " + storeclient.ObjectsPath + "/{id}" + storeclient.ProducedSuffix:              s.handleProducedObject,
 		"POST " + storeclient.ObjectsPath + "/{id}":                                          s.handleObjectProduction,
 		"GET " + storeclient.StatesPath + "/{checkpoint}":                                    s.handleState,

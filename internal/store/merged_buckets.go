@@ -14,6 +14,7 @@ import (
 	"ledgersync/internal/source/deeplevels"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/storeclient"
 )
@@ -85,6 +86,7 @@ func (s *server) loadInputs(ctx context.Context, inputs []*mergeInput) error {
 func (s *server) copyInput(ctx context.Context, input *mergeInput, output io.Writer) error {
 	routes := []storeclient.BucketRoute{input.route}
 	return s.client.FetchBucket(ctx, routes, input.Hash, storeclient.ScopeNode, func(compressed io.Reader) error {
+		compressed = bucketcache.MeterSource(ctx, compressed)
 		return segment.DecodeFile(compressed, func(content io.Reader) error { return segment.CopyBlocks(output, content) })
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -87,6 +88,7 @@ func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, isUnpro
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, IsUnproven: isUnproven}
+	request.WrapBody = func(body io.Reader) io.Reader { return bucketcache.MeterSource(ctx, body) }
 	_, err := m.pool.Load().Fetch(ctx, request, func(content io.Reader) error {
 		err := consume(content)
 		if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); isDiskError {

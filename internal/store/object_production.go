@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/segmentstore"
@@ -62,10 +61,10 @@ func (s *server) runOnce(key string, produce func() error) error {
 	return s.handlePutError(err)
 }
 
-// compressObject uses the node's own writer, since /archive/ must not depend on how a mirror compresses.
+// compressObject encodes the content, so that an object does not depend on how a mirror compresses.
 // relay receives the bucket file as it is written, unless another request is making the object.
 func (s *server) compressObject(response http.ResponseWriter, request *http.Request, segments *segmentstore.Store, id segment.ObjectID, relay *relayWriter) error {
-	return s.useBucket(response, request, id.Hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
+	return s.useBucket(response, request, id.Hash, s.newBucketFetch(request), nil, func(bucket *bucketlist.ServedBucket) error {
 		keepAlive := transport.StartKeepAlive(response, func() bool { return true })
 		defer keepAlive.Stop()
 		if relay.output != nil {
@@ -76,7 +75,7 @@ func (s *server) compressObject(response http.ResponseWriter, request *http.Requ
 				return nil
 			}
 			return segments.CreateObject(id, 0, func(file io.Writer) error {
-				return s.runScheduled(priorityObject, io.MultiWriter(relay, file), func(output io.Writer) error { return archive.WriteBucketFile(output, bucket) })
+				return s.runScheduled(priorityObject, io.MultiWriter(relay, file), func(output io.Writer) error { return encodeBucket(output, bucket) })
 			})
 		})
 	})

@@ -13,8 +13,16 @@ import (
 const (
 	// priorityObject is for a compression, which begins long before its segment needs it.
 	priorityObject = 0
-	// priorityReply is for what is read from a loaded bucket, which costs much less than a load.
-	priorityReply = math.MaxInt
+	// priorityTransfer is for sending a loaded bucket, which costs much less than a load.
+	priorityTransfer = math.MaxInt
+)
+
+// The priorities of server.lookupCores. Lookups have slots of their own, so that the kernel divides a
+// saturated machine between them and the loads, and a hot bucket cannot starve the load of another.
+const (
+	priorityNewLookup = iota
+	// priorityResumedLookup is for one that has waited for the disk.
+	priorityResumedLookup
 )
 
 // scheduledWriter accepts each write once its task has a slot, and fails once ctx has ended.

@@ -153,11 +153,15 @@ func testSecondStoreCopiesAnObjectThatTheFirstHasNotMadeYet(t *testing.T) {
 	if files, _ := filepath.Glob(filepath.Join(second.options.Directory, "bucket-cache", "*")); len(files) != 0 || len(first.listFiles("bucket-cache")) != 1 {
 		t.Fatalf("expected only the first store to load the bucket; the second has %q", files)
 	}
+	var expected bytes.Buffer
+	requireNoError(t, segment.DecodeFile(bytes.NewReader(content), func(bucket io.Reader) error {
+		return segment.EncodeFile(&expected, bucket)
+	}))
 	for _, info := range infos {
 		requireNoError(t, c.client.FetchProducedObject(t.Context(), info.Address, id, func(stored io.Reader, sizeBytes int64) error {
 			actual, err := io.ReadAll(stored)
-			if !bytes.Equal(content, actual) || sizeBytes != int64(len(content)) {
-				t.Errorf("store %s: expected the bucket file of %d bytes, actual %d bytes announced as %d", info.Name, len(content), len(actual), sizeBytes)
+			if !bytes.Equal(expected.Bytes(), actual) || sizeBytes != int64(expected.Len()) {
+				t.Errorf("store %s: expected a file of %d bytes, actual %d announced as %d", info.Name, expected.Len(), len(actual), sizeBytes)
 			}
 			return err
 		}))

@@ -108,6 +108,7 @@ type server struct {
 	mirrors      mirrorSource
 	credits      creditPool
 	cores        *coreslot.Pool
+	lookupCores  *coreslot.Pool
 	productions  singleflight.Group // of objects, by ID
 	answers      singleflight.Group // by bucket and query
 	problems     problemList
@@ -216,7 +217,8 @@ func openServer(ctx context.Context, options Options, directory *nodestate.Direc
 		directory: directory, initial: stored,
 		hasRecord: make(chan struct{}), hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(),
 		metaMemory: admission.NewBudget(options.RequestMemoryBytes),
-		cores:      coreslot.NewPool(coreCount), credits: creditPool{capacityBytes: creditBytesPerCore * int64(coreCount)},
+		cores:      coreslot.NewPool(coreCount), lookupCores: coreslot.NewPool(coreCount),
+		credits: creditPool{capacityBytes: creditBytesPerCore * int64(coreCount)},
 	}
 	for _, err := range directory.ListDamage() {
 		s.reportDiskError(err)

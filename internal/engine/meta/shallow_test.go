@@ -36,6 +36,22 @@ type deepArchive struct {
 	// running has a read lock for each query.
 	running              sync.RWMutex
 	missCount, scanCount atomic.Int32
+	served               sync.Map // of *bucketlist.ServedBucket by hash
+}
+
+// loadServed requires a read lock of running.
+func (a *deepArchive) loadServed(hash chain.Hash) (*bucketlist.ServedBucket, error) {
+	cached, isCached := a.served.Load(hash)
+	if !isCached {
+		loaded, err := a.directory.LoadServed(a.t.Context(), hash, a.GetBucket)
+		if err != nil {
+			return nil, err
+		}
+		if cached, isCached = a.served.LoadOrStore(hash, loaded); isCached {
+			loaded.Release()
+		}
+	}
+	return cached.(*bucketlist.ServedBucket), nil
 }
 
 func (a *deepArchive) GetDeepOptions(context.Context, *archive.State) (*bucketlist.DeepOptions, error) {
@@ -109,13 +125,12 @@ func (p servedParts) Query(query []byte, isMiss bool) (answers [][]byte, _ error
 		if err := p.archive.t.Context().Err(); err != nil {
 			return nil, err
 		}
-		served, err := p.archive.directory.OpenServed(p.archive.t.Context(), hash, p.archive.GetBucket)
+		served, err := p.archive.loadServed(hash)
 		if err != nil {
 			return nil, err
 		}
 		var answer bytes.Buffer
-		err = served.WriteAnswer(&answer, query)
-		if served.Release(); err != nil {
+		if err := served.WriteAnswer(&answer, query, nil); err != nil {
 			return nil, err
 		}
 		answers = append(answers, answer.Bytes())
@@ -150,6 +165,9 @@ func (f *shallowFixture) openSession(t *testing.T, start chain.Sequence, maxOver
 	t.Cleanup(func() {
 		deep.running.Lock()
 		defer deep.running.Unlock()
+		for _, served := range deep.served.Range {
+			served.(*bucketlist.ServedBucket).Release()
+		}
 	})
 	var source engine.Source = deep
 	if maxOverlayBytes < 0 {

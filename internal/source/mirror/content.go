@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/archive"
 )
 
@@ -13,10 +14,15 @@ const (
 	gzipMagic = "\x1f\x8b"
 	// sniffBytes is the start of a reply in which an error page is recognized.
 	sniffBytes = 16
+	// minParallelFileBytes is the size from which a bucket file may have independent blocks, at the largest usual compression ratio.
+	minParallelFileBytes = archive.MaxSerialBucketBytes / 8
 )
 
 // readContent calls the consumer with the uncompressed form of content, the body of t.
 func (f *fetch) readContent(content io.Reader, t *transfer) error {
+	if f.WrapBody != nil {
+		content = f.WrapBody(content)
+	}
 	return f.decodeContent(content, t, func(content io.Reader) error {
 		switch f.File.Category {
 		case categoryObject:
@@ -54,9 +60,17 @@ func (f *fetch) decodeContent(content io.Reader, t *transfer, verify func(io.Rea
 		content, isCompressed = decoded, isCompressed && string(magic) == gzipMagic
 	}
 	if isCompressed {
-		decompressor := archive.NewDecompressor(content)
+		decompressor := f.newDecompressor(content, t)
 		defer decompressor.Close()
 		content = decompressor
 	}
 	return verify(content)
+}
+
+// newDecompressor inflates a large bucket on several cores, if its file allows that.
+func (f *fetch) newDecompressor(compressed io.Reader, t *transfer) io.ReadCloser {
+	if f.File.Category == archive.CategoryBucket && t.progress.response.fileBytes >= minParallelFileBytes && machine.GetCoreCount() > 1 {
+		return archive.NewParallelDecompressor(compressed)
+	}
+	return archive.NewDecompressor(compressed)
 }

@@ -24,6 +24,8 @@ type Request struct {
 	// IsUnproven means that verify compares with a hash that may itself be
 	// wrong, so neither a failed verification nor a missing file is held against the mirror.
 	IsUnproven bool
+	// WrapBody, if not nil, is applied to the bytes of each copy before they are inflated for verify.
+	WrapBody func(io.Reader) io.Reader
 }
 
 // fetch is the state of one call that reads one file.

@@ -121,7 +121,7 @@ func BenchmarkWriteAnswer(b *testing.B) {
 		queries[index] = encodeQuery(0, selectors)
 	}
 	for index := 0; b.Loop(); index++ {
-		requireNoError(b, served.WriteAnswer(io.Discard, queries[index%len(queries)]))
+		requireNoError(b, served.WriteAnswer(io.Discard, queries[index%len(queries)], nil))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount), "ns/key")
 }

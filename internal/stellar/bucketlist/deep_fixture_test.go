@@ -179,6 +179,14 @@ func replaceByInputs(positions []Position, firstLevel int) (replaced []Position)
 	return replaced
 }
 
+func (s *fakeDeepSource) loadServed(hash chain.Hash) (*ServedBucket, error) {
+	served, err := s.history.directory.LoadServed(context.Background(), hash, s.history.fetchBucket)
+	if err == nil {
+		s.t.Cleanup(served.Release)
+	}
+	return served, err
+}
+
 func (s *fakeDeepSource) OpenParts(checkpoint chain.Sequence) (RemoteParts, error) {
 	parts := &fakeParts{source: s}
 	positions := ListDeepParts(checkpoint, s.firstLevel)
@@ -189,11 +197,10 @@ func (s *fakeDeepSource) OpenParts(checkpoint chain.Sequence) (RemoteParts, erro
 	s.openCount++
 	for _, position := range positions {
 		if hash := s.history.getHash(position); !hash.IsZero() {
-			served, err := s.history.directory.OpenServed(context.Background(), hash, s.history.fetchBucket)
+			served, err := s.loadServed(hash)
 			if err != nil {
 				return nil, err
 			}
-			s.t.Cleanup(served.Release)
 			parts.buckets = append(parts.buckets, served)
 		}
 	}
@@ -208,9 +215,8 @@ func (s *fakeDeepSource) OpenScanned(position Position, hash chain.Hash) RemoteP
 	if expected := s.history.getHash(position); hash != expected {
 		s.t.Errorf("hash of %+v: expected %s, actual %s", position, expected, hash)
 	}
-	served, err := s.history.directory.OpenServed(context.Background(), hash, s.history.fetchBucket)
+	served, err := s.loadServed(hash)
 	requireNoError(s.t, err)
-	s.t.Cleanup(served.Release)
 	return &fakeParts{source: s, buckets: []*ServedBucket{served}}
 }
 
@@ -229,7 +235,7 @@ func (p *fakeParts) Query(query []byte, isMiss bool) (answers [][]byte, _ error)
 	}
 	for _, served := range p.buckets {
 		var answer bytes.Buffer
-		if err := served.WriteAnswer(&answer, query); err != nil {
+		if err := served.WriteAnswer(&answer, query, nil); err != nil {
 			return nil, err
 		}
 		answers = append(answers, answer.Bytes())

@@ -284,7 +284,7 @@ func TestFullDiskEvictsAndIsReported(t *testing.T) {
 func TestFetchedBucketWithoutContentIsNoDiskError(t *testing.T) {
 	directory, err := OpenDirectory(t.TempDir(), DirectoryOptions{})
 	requireNoError(t, err)
-	_, err = directory.OpenServed(t.Context(), sha256.Sum256(nil), func(_ context.Context, _ chain.Hash, consume func(io.Reader) error) error {
+	_, err = directory.LoadServed(t.Context(), sha256.Sum256(nil), func(_ context.Context, _ chain.Hash, consume func(io.Reader) error) error {
 		return consume(strings.NewReader(""))
 	})
 	if _, isDiskError := errors.AsType[*DiskError](err); err == nil || isDiskError {

@@ -123,6 +123,13 @@ func (w *fileWriter) keepClaim() (stop func()) {
 
 // receiveContent replaces the content with that of reader.
 func (w *fileWriter) receiveContent(reader io.Reader) error {
+	if err := w.resetContent(); err != nil {
+		return err
+	}
+	return copyContent(w, reader)
+}
+
+func (w *fileWriter) resetContent() error {
 	w.footer, w.err = fileFooter{}, nil
 	// ext4 writes a truncated file to the disk when it is closed, even if it was empty.
 	// That would compete with the stores, for a file that is usually evicted soon.
@@ -133,13 +140,15 @@ func (w *fileWriter) receiveContent(reader io.Reader) error {
 	if err != nil {
 		return newDiskError(w.handle.Name(), err)
 	}
-	return copyContent(w, reader)
+	return nil
 }
+
+var errEmptyBucketFile = errors.New("the bucket has 0 bytes, but an empty bucket has the zero hash and no file")
 
 // indexContent writes the slots of received content.
 func (w *fileWriter) indexContent() (err error) {
 	if w.footer.ContentSize == 0 {
-		return errors.New("the bucket has 0 bytes, but an empty bucket has the zero hash and no file")
+		return errEmptyBucketFile
 	}
 	data, err := mapFile(w.handle, w.footer.ContentSize)
 	if err != nil {

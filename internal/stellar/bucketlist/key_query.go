@@ -1,10 +1,10 @@
 package bucketlist
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 
 	"ledgersync/internal/stellar/archive"
 )
@@ -47,32 +47,46 @@ func (b *bucket) locateRecord(target key) locatedRecord {
 	return locatedRecord{found, int64(cap(b.data) - cap(found))} // found is a slice of b.data.
 }
 
-// writeKeyAnswer panics if the file is damaged.
-func (b *ServedBucket) writeKeyAnswer(output io.Writer, keys []byte) error {
-	var block []byte
-	for index := uint32(0); len(keys) > 0; index++ {
+// addKeyRecords answers a keyQuery.
+func (a *answer) addKeyRecords(keys []byte) error {
+	var targets []key
+	var indexes []uint32
+	var ranges []blockRange
+	for index := uint32(0); len(keys) > 0 && a.err == nil; index++ {
 		if len(keys) < 4 || int64(binary.LittleEndian.Uint32(keys)) > int64(len(keys)-4) {
 			return fmt.Errorf("key %d of the query is truncated", index)
 		}
-		end := 4 + int(binary.LittleEndian.Uint32(keys))
-		target, err := parseKey(keys[4:end])
+		keyEnd := 4 + int(binary.LittleEndian.Uint32(keys))
+		target, err := parseKey(keys[4:keyEnd])
 		if err != nil {
 			return fmt.Errorf("key %d of the query: %w", index, err)
 		}
-		keys = keys[end:]
-		if found := b.locateRecord(target); found.record != nil {
-			block = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(block, index), uint64(found.offset))
-			block = append(appendRecordHeader(block, found.getKind(), len(found.getPayload())), found.getPayload()...)
+		keys = keys[keyEnd:]
+		if first, end := a.findKeyBlocks(target); first < end {
+			targets, indexes, ranges = append(targets, target), append(indexes, index), append(ranges, blockRange{first, end})
 		}
-		if len(block) >= blockSizeBytes {
-			if _, err := output.Write(block); err != nil {
-				return err
+		if len(targets) == lookupBatchSize || len(keys) == 0 {
+			a.readPages(ranges, a.runBlocking)
+			for position, blocks := range ranges {
+				a.addKeyRecord(targets[position], indexes[position], blocks)
 			}
-			block = block[:0]
+			targets, indexes, ranges = targets[:0], indexes[:0], ranges[:0]
 		}
 	}
-	_, err := output.Write(block)
-	return err
+	return nil
+}
+
+// addKeyRecord adds the record of target, the key at index of the query, if blocks have it.
+func (a *answer) addKeyRecord(target key, index uint32, blocks blockRange) {
+	a.visitBlocks(blocks, func(current record, offset int) bool {
+		// Parsing a key of contract data costs several times this search, which its record cannot fail.
+		if !bytes.Contains(current, target.fields) || current.getKey().compare(target) != 0 {
+			return true
+		}
+		a.buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(a.buffer, index), uint64(offset))
+		a.addRecord(current)
+		return false
+	})
 }
 
 // queryKeys returns the newest record of each of keys, which are well-formed, among parts.
@@ -110,28 +124,31 @@ func addLocatedRecords(found []locatedRecord, answer []byte) error {
 	return nil
 }
 
-// writeLayoutAnswer panics if the file is damaged: each size is that of both the index and the record mark.
-func (b *ServedBucket) writeLayoutAnswer(output io.Writer, arguments []byte) error {
+// addLayout answers a layoutQuery.
+func (a *answer) addLayout(arguments []byte) error {
 	if len(arguments) != queryWordBytes {
 		return fmt.Errorf("the layout query has %d bytes of arguments, expected %d", len(arguments), queryWordBytes)
 	}
 	start := int64(min(binary.LittleEndian.Uint64(arguments), archive.MaxBucketBytes)) * layoutBlockBytes
-	first, end := b.findSlot(start), b.findSlot(start+layoutBlockBytes)
-	answer := binary.LittleEndian.AppendUint64(make([]byte, 0, layoutHeaderBytes+end-first), uint64(b.version))
-	answer = binary.LittleEndian.AppendUint64(answer, uint64(len(b.data)))
-	answer = binary.LittleEndian.AppendUint64(answer, uint64(b.slots[first].getOffset()))
-	if b.getRecordCount() > 0 {
-		b.getCheckedRecord(max(first-1, 0))
-	}
-	for index := first; index < end; index++ {
-		indexed := b.getRecord(index)
-		if marked, err := readRecord(indexed); err != nil || len(marked) != len(indexed) {
-			panic(fmt.Errorf("record %d of bucket %s does not match its slot", index, b.hash))
+	firstOffset := a.SizeBytes()
+	var sizes []byte
+	blocks := blockRange{max(a.blocks.findSlot(start)-1, 0), min(a.blocks.findSlot(start+layoutBlockBytes)+1, a.getBlockCount())}
+	a.scanBlocks(blocks, a.runBlocking, func(current record, offset int) bool {
+		if int64(offset) < start {
+			return true
 		}
-		answer = binary.AppendUvarint(answer, uint64(len(indexed)/4))
+		firstOffset = min(firstOffset, int64(offset))
+		if int64(offset) >= start+layoutBlockBytes {
+			return false
+		}
+		sizes = binary.AppendUvarint(sizes, uint64(len(current)/4))
+		return true
+	})
+	for _, number := range [...]int64{int64(a.version), a.SizeBytes(), firstOffset} {
+		a.buffer = binary.LittleEndian.AppendUint64(a.buffer, uint64(number))
 	}
-	_, err := output.Write(answer)
-	return err
+	a.buffer = append(a.buffer, sizes...)
+	return nil
 }
 
 // bucketLayout is the answer to a layoutQuery.

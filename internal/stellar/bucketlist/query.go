@@ -1,14 +1,14 @@
 package bucketlist
 
 import (
-	"context"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"runtime/debug"
 
 	"ledgersync/internal/platform/cpucache"
-	"ledgersync/internal/stellar/chain"
 )
 
 // A query asks a bucket in another process for records. It is little-endian 64-bit words: a set of
@@ -35,173 +35,162 @@ func encodeQuery(entryTypes uint64, selectors []selector) []byte {
 	return query
 }
 
-// ServedBucket is a bucket of a Directory that answers the queries of shallow lists. It
-// implements chain.Bucket. Its methods report a damaged file as a *DiskError, and discard it.
-type ServedBucket struct {
-	*bucket
-	// verifiedFilter is a copy in anonymous memory. A page of the mapping may be read from the disk
-	// again at any time, and a damaged filter is the only part that no record can contradict.
-	verifiedFilter filter
+// lookupBatchSize bounds the lookups whose disk reads overlap.
+const lookupBatchSize = 256
+
+// answerWriter collects the records of an answer into large writes.
+type answerWriter struct {
+	output io.Writer
+	buffer []byte
+	err    error // the first error of output
 }
 
-// OpenServed returns the bucket with hash, which is not zero. It calls fetch if the directory lacks it.
-func (d *Directory) OpenServed(ctx context.Context, hash chain.Hash, fetch FetchFunc) (*ServedBucket, error) {
-	loaded, err := d.WithObserver(ctx).loadBucket(ctx, hash, fetch)
-	if err != nil {
-		return nil, err
+// addRecord writes the record's mark in its canonical form, which a bucket need not have.
+func (w *answerWriter) addRecord(current record) {
+	w.buffer = append(appendRecordHeader(w.buffer, current.getKind(), len(current.getPayload())), current.getPayload()...)
+	if len(w.buffer) >= blockSizeBytes {
+		w.flushBuffer()
 	}
-	footer := &loaded.file.footer
-	served := &ServedBucket{bucket: loaded, verifiedFilter: make(filter, footer.FilterWordCount)}
-	tail := &tailWriter{skipBytes: footer.getFilterOffset() - footer.IndexOffset, tail: castSlice[byte](served.verifiedFilter)}
-	if _, err := loaded.file.copyRegion(tail, footer.IndexOffset, footer.getFooterOffset(), footer.IndexChecksum); err != nil {
-		loaded.Release()
-		return nil, err
+}
+
+func (w *answerWriter) flushBuffer() {
+	if w.err == nil {
+		_, w.err = w.output.Write(w.buffer)
 	}
-	return served, nil
+	w.buffer = w.buffer[:0]
 }
 
-// tailWriter fills tail with what follows the first skipBytes.
-type tailWriter struct {
-	skipBytes int64
-	tail      []byte
+// answer is the state of one call of WriteAnswer. Its methods panic if the file is damaged.
+type answer struct {
+	*ServedBucket
+	answerWriter
+	runBlocking BlockingFunc
+	// partitionHint is the partition of the last selector.
+	partitionHint int
 }
 
-func (w *tailWriter) Write(data []byte) (int, error) {
-	skipped := min(w.skipBytes, int64(len(data)))
-	w.skipBytes -= skipped
-	w.tail = w.tail[copy(w.tail, data[skipped:]):]
-	return len(data), nil
-}
-
-// Retain adds a reference, which needs a Release of its own.
-func (b *ServedBucket) Retain() { b.retain() }
-
-// Verify rereads the file, and writes its content to sink.
-func (b *ServedBucket) Verify(sink io.Writer) error {
-	if _, err := b.file.writeContent(sink); err != nil {
-		return err
-	}
-	return b.file.verifyIndex()
-}
-
-// WriteAnswer writes the answer to a query. After an error, what it has written must be discarded.
-func (b *ServedBucket) WriteAnswer(output io.Writer, query []byte) (err error) {
+// WriteAnswer writes the answer to a query. After an error, what it has written must be discarded. runBlocking may be nil.
+func (b *ServedBucket) WriteAnswer(output io.Writer, query []byte, runBlocking BlockingFunc) (err error) {
 	if len(query) < queryWordBytes {
 		return fmt.Errorf("the query has %d bytes, expected at least %d", len(query), queryWordBytes)
 	}
-	defer recoverFault(debug.SetPanicOnFault(true), &err, b.file.verify)
-	switch binary.LittleEndian.Uint64(query) {
-	case keyQuery:
-		return b.writeKeyAnswer(output, query[queryWordBytes:])
-	case layoutQuery:
-		return b.writeLayoutAnswer(output, query[queryWordBytes:])
-	}
-	return b.writeSelectorAnswer(output, query)
-}
-
-// writeSelectorAnswer panics if the file is damaged.
-func (b *ServedBucket) writeSelectorAnswer(output io.Writer, query []byte) (err error) {
-	if len(query)%queryWordBytes != 0 {
-		return fmt.Errorf("the query has %d bytes, expected a multiple of %d", len(query), queryWordBytes)
+	if runBlocking == nil {
+		runBlocking = func(read func()) { read() }
 	}
 	buffer := buffers.get(2 * blockSizeBytes)
 	defer buffers.put(buffer)
-	block := buffer[:0]
-	appendRecord := func(current record) {
-		block = append(appendRecordHeader(block, current.getKind(), len(current.getPayload())), current.getPayload()...)
-		if len(block) >= blockSizeBytes {
-			if err == nil {
-				_, err = output.Write(block)
-			}
-			block = block[:0]
-		}
+	defer recoverFault(debug.SetPanicOnFault(true), &err, b.verifyContent)
+	a := &answer{ServedBucket: b, answerWriter: answerWriter{output: output, buffer: buffer[:0]}, runBlocking: runBlocking}
+	switch kind, arguments := binary.LittleEndian.Uint64(query), query[queryWordBytes:]; kind {
+	case keyQuery:
+		err = a.addKeyRecords(arguments)
+	case layoutQuery:
+		err = a.addLayout(arguments)
+	default:
+		a.addTypeRecords(kind)
+		err = a.addSelectedRecords(arguments)
 	}
+	a.flushBuffer()
+	return cmp.Or(err, a.err)
+}
+
+// addTypeRecords adds all records of entryTypes, which has one bit for each type.
+func (a *answer) addTypeRecords(entryTypes uint64) {
 	for entryType := range uint64(entryTypeCount) {
-		if binary.LittleEndian.Uint64(query)&(1<<entryType) != 0 {
-			low := entryType << tagFieldBits
-			b.visitProvenRange(b.findPrefix(low), low, low+1<<tagFieldBits, func(current record, _ tag) { appendRecord(current) })
+		if entryTypes&(1<<entryType) == 0 {
+			continue
 		}
-	}
-	var lookups [warmBatchSize]warmLookup
-	for query = query[queryWordBytes:]; len(query) > 0 && err == nil; {
-		var admitted []warmLookup
-		admitted, query = b.admitSelectors(lookups[:0], query)
-		locateRecords(admitted)
-		for index := range admitted {
-			b.lookupView.loadNeighbours(admitted[index].start)
-		}
-		for index := range admitted {
-			asked := selector(admitted[index].tag)
-			prefix := tag(asked).getPrefix()
-			b.lookupView.visitProvenRange(admitted[index].start, prefix, prefix+1, func(current record, keyTag tag) {
-				if asked.isPrefix() || keyTag == tag(asked) {
-					appendRecord(current)
-				}
-			})
-		}
-	}
-	if err == nil {
-		_, err = output.Write(block)
-	}
-	return err
-}
-
-// admitSelectors fills the capacity of lookups, at most, with the next selectors that the filter admits, and returns the unread ones.
-func (b *ServedBucket) admitSelectors(lookups []warmLookup, selectors []byte) (_ []warmLookup, unread []byte) {
-	for len(selectors) > 0 && len(lookups) < cap(lookups)/2 {
-		batch := selectors[:min(len(selectors), queryWordBytes*(cap(lookups)-len(lookups)))]
-		selectors = selectors[len(batch):]
-		for offset := 0; offset < len(batch) && len(b.verifiedFilter) > 0; offset += queryWordBytes {
-			cpucache.LoadValue(b.verifiedFilter.getWord(computeFilterHash(tag(binary.LittleEndian.Uint64(batch[offset:])))))
-		}
-		for ; len(batch) > 0; batch = batch[queryWordBytes:] {
-			if asked := tag(binary.LittleEndian.Uint64(batch)); selector(asked).isPrefix() || b.verifiedFilter.mayContain(computeFilterHash(asked)) {
-				lookups = append(lookups, warmLookup{tag: asked, source: b.lookupView})
+		low := entryType << tagFieldBits
+		end := a.blocks.bisect(0, a.getBlockCount(), low+1<<tagFieldBits)
+		a.scanBlocks(blockRange{a.blocks.findPrefix(low), min(end+1, a.getBlockCount())}, a.runBlocking, func(current record, _ int) bool {
+			if uint64(current.getKey().entryType) == entryType {
+				a.addRecord(current)
 			}
-		}
-	}
-	return lookups, selectors
-}
-
-// loadNeighbours brings the record at recordIndex and those on both sides into the CPU's caches, unless a damaged index misplaces them.
-func (b *bucket) loadNeighbours(recordIndex int) {
-	const maxBytes = 1 << 10
-	start, end := b.slots[max(recordIndex-1, 0)].getOffset(), b.slots[min(recordIndex+2, b.getRecordCount())].getOffset()
-	if start <= end && end <= len(b.data) {
-		cpucache.LoadBytes(b.data[start:min(end, start+maxBytes)])
+			return a.err == nil
+		})
 	}
 }
 
-// visitProvenRange visits the records whose prefixes are in [low, high), and panics if the file is damaged.
-// start, from the index, only suggests the first. The proof that none is missing is that they lie, without
-// a gap, between two records outside the range, and that all of those match their checksums.
-func (b *bucket) visitProvenRange(start int, low, high uint64, visit func(record, tag)) {
-	require := func(isIntact bool) {
-		if !isIntact {
-			panic(fmt.Errorf("the index of bucket %s contradicts its records", b.hash))
+// addSelectedRecords takes each step for a batch of selectors, so that their cache misses and disk reads overlap.
+func (a *answer) addSelectedRecords(selectors []byte) error {
+	if len(selectors)%queryWordBytes != 0 {
+		return fmt.Errorf("the selectors have %d bytes, expected a multiple of %d", len(selectors), queryWordBytes)
+	}
+	lookups := make([]warmLookup, 0, min(len(selectors)/queryWordBytes, lookupBatchSize+warmBatchSize))
+	ranges := make([]blockRange, cap(lookups))
+	for len(selectors) > 0 && a.err == nil {
+		for lookups = lookups[:0]; len(selectors) > 0 && len(lookups) < lookupBatchSize; {
+			batchBytes := min(len(selectors), warmBatchSize*queryWordBytes)
+			lookups = a.admitSelectors(lookups, selectors[:batchBytes])
+			selectors = selectors[batchBytes:]
+		}
+		locateRecords(lookups)
+		for index := range lookups {
+			ranges[index] = blockRange{lookups[index].start, a.findPrefixEnd(lookups[index].start, lookups[index].tag.getPrefix())}
+		}
+		a.readPages(ranges[:len(lookups)], a.runBlocking)
+		for start := 0; start < len(lookups); start += cachedBlockCount {
+			end := min(start+cachedBlockCount, len(lookups))
+			a.addLocatedRecords(lookups[start:end], ranges[start:end])
 		}
 	}
-	readProven := func(recordIndex int) (record, tag) {
-		current := b.getCheckedRecord(recordIndex)
-		keyTag := current.getKey().computeTag()
-		require(keyTag == b.slots[recordIndex].tag)
-		return current, keyTag
-	}
-	count := b.getRecordCount()
-	if start > 0 {
-		_, before := readProven(start - 1)
-		require(before.getPrefix() < low)
-	} else {
-		_, metadataBytes := parseMetadata(b.data)
-		require(b.slots[0].getOffset() == metadataBytes)
-	}
-	for recordIndex := start; recordIndex < count; recordIndex++ {
-		current, keyTag := readProven(recordIndex)
-		if keyTag.getPrefix() >= high {
-			return
+	return nil
+}
+
+// admitSelectors appends a lookup for each of at most warmBatchSize selectors that the filters admit.
+func (a *answer) admitSelectors(lookups []warmLookup, selectors []byte) []warmLookup {
+	var words [warmBatchSize]*uint64
+	var masks [warmBatchSize]uint64
+	count := len(selectors) / queryWordBytes
+	for index := range count {
+		asked := tag(binary.LittleEndian.Uint64(selectors[index*queryWordBytes:]))
+		hash := computeFilterHash(asked)
+		masks[index] = hash.mask
+		a.partitionHint = a.findPartition(asked.getPrefix(), a.partitionHint)
+		if a.partitionHint == len(a.partitions) {
+			words[index] = &rejectingWord
+		} else if found := a.partitions[a.partitionHint].getSelectorFilter(selector(asked)); len(found) > 0 {
+			words[index] = found.getWord(hash)
+		} else {
+			words[index] = &admittingWord
 		}
-		require(keyTag.getPrefix() >= low)
-		visit(current, keyTag)
 	}
-	require(b.slots[count].getOffset() == len(b.data))
+	for _, word := range words[:count] {
+		cpucache.LoadValue(word)
+	}
+	for index, word := range words[:count] {
+		if *word&masks[index] == masks[index] {
+			lookups = append(lookups, warmLookup{tag: tag(binary.LittleEndian.Uint64(selectors[index*queryWordBytes:])), source: &a.blocks})
+		}
+	}
+	return lookups
+}
+
+// These stand in for the word of a filter.
+var rejectingWord, admittingWord uint64 = 0, math.MaxUint64
+
+// cachedBlockCount is the number of blocks that are loaded into the L1 cache at once.
+const cachedBlockCount = 16
+
+// addLocatedRecords adds the records of each of lookups, which are in the range with the same index.
+func (a *answer) addLocatedRecords(lookups []warmLookup, ranges []blockRange) {
+	for _, blocks := range ranges { // The first load of each block starts its page walk.
+		start, _ := a.getExtent(blocks.first, blocks.end)
+		cpucache.LoadValue(&a.file.lookupMapping[start])
+	}
+	for _, blocks := range ranges {
+		start, end := a.getExtent(blocks.first, blocks.first+1)
+		cpucache.LoadBytes(a.file.lookupMapping[start:end])
+	}
+	for index := range lookups {
+		asked := lookups[index].tag
+		a.visitBlocks(ranges[index], func(current record, _ int) bool {
+			parsed := current.getKey()
+			prefix := parsed.computePrefix()
+			if prefix == asked.getPrefix() && (selector(asked).isPrefix() || parsed.computeTag() == asked) {
+				a.addRecord(current)
+			}
+			return prefix <= asked.getPrefix()
+		})
+	}
 }

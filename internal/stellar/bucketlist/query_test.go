@@ -2,6 +2,7 @@ package bucketlist
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -27,11 +28,20 @@ func openServedBucket(t testing.TB, changes []Change) (served *ServedBucket, con
 	sorted := buildTestBucket(t, changes...)
 	defer sorted.Release()
 	content = slices.Clone(sorted.data)
-	hash := chain.Hash(sha256.Sum256(content))
-	served, err := openTestDirectory(t, DirectoryOptions{}).OpenServed(t.Context(), hash, (&bucketServer{contents: map[chain.Hash][]byte{hash: content}}).fetchBucket)
+	return loadServedContent(t, content), content
+}
+
+func newContentFetch(content []byte) FetchFunc {
+	return func(_ context.Context, _ chain.Hash, consume func(io.Reader) error) error {
+		return consume(bytes.NewReader(content))
+	}
+}
+
+func loadServedContent(t testing.TB, content []byte) *ServedBucket {
+	served, err := openTestDirectory(t, DirectoryOptions{}).LoadServed(t.Context(), sha256.Sum256(content), newContentFetch(content))
 	requireNoError(t, err)
 	t.Cleanup(served.Release)
-	return served, content
+	return served
 }
 
 func newServedFixture(t *testing.T, recordCount int) *servedFixture {
@@ -74,14 +84,9 @@ func newServedFixture(t *testing.T, recordCount int) *servedFixture {
 	return f
 }
 
-// getAnswer turns Init into Live. No checksum covers that bit, and a list reads both alike.
 func (f *servedFixture) getAnswer(query []byte) ([]byte, error) {
 	var answer bytes.Buffer
-	err := f.served.WriteAnswer(&answer, query)
-	visitRecords(answer.Bytes(), func(current record) bool {
-		current[recordHeaderSizeBytes-1] &^= byte(Init)
-		return true
-	})
+	err := f.served.WriteAnswer(&answer, query, nil)
 	return answer.Bytes(), err
 }
 
@@ -100,22 +105,14 @@ func (f *servedFixture) requireNoWrongAnswer(t *testing.T, offset int, damaged [
 	return isDetected
 }
 
-// listRegions returns the start and end offsets of the records, the slots and the filter.
-func (f *servedFixture) listRegions() [3][2]int {
-	footer := &f.served.file.footer
-	return [3][2]int{{0, int(footer.ContentSize)}, {int(footer.IndexOffset), int(footer.getFilterOffset())}, {int(footer.getFilterOffset()), int(footer.getFooterOffset())}}
-}
-
 func TestServedBucketWithAFlippedBitGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
-	// The larger bucket is searched by interpolation, and has only every 61st bit flipped.
-	for recordCount, bitStep := range map[int]int{12: 1, 2 * minInterpolatedRecordCount: 61} {
+	// The larger bucket has many blocks, and only every 61st bit flipped.
+	for recordCount, bitStep := range map[int]int{12: 1, 256: 61} {
 		f, detectedCount := newServedFixture(t, recordCount), 0
-		for _, region := range f.listRegions() {
-			for bit := 8 * region[0]; bit < 8*region[1]; bit += bitStep {
-				if f.requireNoWrongAnswer(t, bit/8, []byte{f.intact[bit/8] ^ 1<<(bit%8)}) {
-					detectedCount++
-				}
+		for bit := 0; bit < 8*len(f.intact); bit += bitStep {
+			if f.requireNoWrongAnswer(t, bit/8, []byte{f.intact[bit/8] ^ 1<<(bit%8)}) {
+				detectedCount++
 			}
 		}
 		if detectedCount == 0 {
@@ -127,21 +124,18 @@ func TestServedBucketWithAFlippedBitGivesNoWrongAnswer(t *testing.T) {
 func TestServedBucketWithAWrongPageGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	const pageBytes = 512
-	f, detectedCount := newServedFixture(t, 2*minInterpolatedRecordCount), 0
-	for _, region := range f.listRegions() {
-		for offset := region[0]; offset < region[1]; offset += pageBytes {
-			sizeBytes := min(pageBytes, region[1]-offset)
-			pages := [][]byte{make([]byte, sizeBytes), bytes.Repeat([]byte{0xff}, sizeBytes)}
-			// Misplaced slots are valid ones, with intact tags and the checksums of intact records.
-			for _, source := range []int{offset - pageBytes, offset + pageBytes, offset - slotSizeBytes, offset + slotSizeBytes, region[0], region[1] - sizeBytes, f.listRegions()[1][0]} {
-				if source >= 0 && source+sizeBytes <= len(f.intact) {
-					pages = append(pages, slices.Clone(f.intact[source:][:sizeBytes]))
-				}
+	f, detectedCount := newServedFixture(t, 256), 0
+	for offset := 0; offset < len(f.intact); offset += pageBytes {
+		sizeBytes := min(pageBytes, len(f.intact)-offset)
+		pages := [][]byte{make([]byte, sizeBytes), bytes.Repeat([]byte{0xff}, sizeBytes)}
+		for _, source := range []int{offset - pageBytes, offset + pageBytes, 0, len(f.intact) - sizeBytes} {
+			if source >= 0 && source+sizeBytes <= len(f.intact) {
+				pages = append(pages, slices.Clone(f.intact[source:][:sizeBytes]))
 			}
-			for _, page := range pages {
-				if f.requireNoWrongAnswer(t, offset, page) {
-					detectedCount++
-				}
+		}
+		for _, page := range pages {
+			if f.requireNoWrongAnswer(t, offset, page) {
+				detectedCount++
 			}
 		}
 	}

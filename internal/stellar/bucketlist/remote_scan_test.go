@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
-	"slices"
 	"testing"
 
 	"ledgersync/internal/stellar/chain"
@@ -111,13 +110,7 @@ func TestKeyAndLayoutQueriesOfAFileWithAFlippedBitGiveNoWrongAnswer(t *testing.T
 	}
 	served, _ := openServedBucket(t, changes)
 	parts := &fakeParts{source: &fakeDeepSource{}, buckets: []*ServedBucket{served}}
-	queries := []func() (any, error){func() (any, error) {
-		found, err := queryKeys(parts, keys, false)
-		for _, located := range slices.DeleteFunc(slices.Clone(found), func(located locatedRecord) bool { return located.record == nil }) {
-			located.record[recordHeaderSizeBytes-1] &^= byte(Init) // No checksum covers that bit, and a list reads both kinds alike.
-		}
-		return found, err
-	}}
+	queries := []func() (any, error){func() (any, error) { return queryKeys(parts, keys, false) }}
 	for blockIndex := range served.SizeBytes()/layoutBlockBytes + 1 {
 		queries = append(queries, func() (any, error) { return queryLayout(parts, blockIndex) })
 	}
@@ -132,17 +125,15 @@ func TestKeyAndLayoutQueriesOfAFileWithAFlippedBitGiveNoWrongAnswer(t *testing.T
 	defer file.Close()
 	intact, err := os.ReadFile(file.Name())
 	requireNoError(t, err)
-	for _, region := range (&servedFixture{served: served}).listRegions() {
-		for bit := 8 * region[0]; bit < 8*region[1]; bit += 7 {
-			_, err := file.WriteAt([]byte{intact[bit/8] ^ 1<<(bit%8)}, int64(bit/8))
-			requireNoError(t, err)
-			for index, query := range queries {
-				if actual, err := query(); !errors.Is(err, ErrDamaged) && !reflect.DeepEqual(actual, answers[index]) {
-					t.Fatalf("bit %d of byte %d: query %d: expected ErrDamaged or %v, actual %v, %v", bit%8, bit/8, index, answers[index], actual, err)
-				}
+	for bit := 0; bit < 8*len(intact); bit += 7 {
+		_, err := file.WriteAt([]byte{intact[bit/8] ^ 1<<(bit%8)}, int64(bit/8))
+		requireNoError(t, err)
+		for index, query := range queries {
+			if actual, err := query(); !errors.Is(err, ErrDamaged) && !reflect.DeepEqual(actual, answers[index]) {
+				t.Fatalf("bit %d of byte %d: query %d: expected ErrDamaged or %v, actual %v, %v", bit%8, bit/8, index, answers[index], actual, err)
 			}
-			_, err = file.WriteAt(bytes.Clone(intact[bit/8:][:1]), int64(bit/8))
-			requireNoError(t, err)
 		}
+		_, err = file.WriteAt(bytes.Clone(intact[bit/8:][:1]), int64(bit/8))
+		requireNoError(t, err)
 	}
 }

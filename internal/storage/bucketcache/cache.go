@@ -64,6 +64,15 @@ type entry struct {
 	bucket      *bucketlist.ServedBucket
 	err         error
 	usedAt      time.Time
+
+	// ctx ends with the load.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// loadedBytes is the content that the fetch has delivered. localTime is the time between the reads of its sources, in nanoseconds.
+	loadedBytes, localTime atomic.Int64
+	// isTentative is true while only LoadTentatively has asked for the bucket.
+	isTentative bool
+	rivalLoaded chan struct{} // nil until a caller names a Rival, and closed if that has the bucket first
 }
 
 // Cache is safe for concurrent use.
@@ -89,7 +98,7 @@ func New(options Options) *Cache {
 	}
 	c := &Cache{options: options, entries: map[chain.Hash]*entry{}}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(cmp.Or(options.Context, context.Background())))
-	c.removeLeftovers = sync.OnceFunc(func() { _ = os.RemoveAll(options.Directory) }) // A file that stays is verified before any use.
+	c.removeLeftovers = sync.OnceFunc(func() { _ = os.RemoveAll(options.Directory) }) // A file that stays is never read.
 	return c
 }
 
@@ -126,12 +135,23 @@ func (c *Cache) GetSizeBytes() int64 {
 // Use calls use with a bucket, and discards the bucket if use finds it damaged. Concurrent callers
 // share one call of fetch, which continues if ctx ends. With a nil fetch, a bucket that is not complete gives ErrNotCached.
 func (c *Cache) Use(ctx context.Context, hash chain.Hash, fetch bucketlist.FetchFunc, use func(*bucketlist.ServedBucket) error) error {
+	return c.UseOrRace(ctx, hash, fetch, nil, use)
+}
+
+// UseOrRace is Use for a caller that can ask rival instead, unless that is nil. It may return ErrRivalLoaded.
+func (c *Cache) UseOrRace(
+	ctx context.Context, hash chain.Hash, fetch bucketlist.FetchFunc, rival Rival, use func(*bucketlist.ServedBucket) error,
+) error {
 	for {
-		cached, err := c.findOrFetch(hash, fetch)
+		cached, err := c.findOrFetch(hash, fetch, false)
 		if err != nil {
 			return err
 		}
-		if err := cached.waitForLoad(ctx); err != nil {
+		var rivalLoaded <-chan struct{}
+		if rival != nil {
+			rivalLoaded = c.startRace(cached, hash, rival)
+		}
+		if err := cached.waitForLoad(ctx, rivalLoaded); err != nil {
 			return err
 		}
 		if isHeld, err := c.useEntry(cached, use); isHeld {
@@ -140,12 +160,19 @@ func (c *Cache) Use(ctx context.Context, hash chain.Hash, fetch bucketlist.Fetch
 	}
 }
 
-func (e *entry) waitForLoad(ctx context.Context) error {
+func (e *entry) waitForLoad(ctx context.Context, rivalLoaded <-chan struct{}) error {
+	select {
+	case <-e.done:
+		return e.err
+	default:
+	}
 	e.waiterCount.Add(1)
 	defer e.waiterCount.Add(-1)
 	select {
 	case <-e.done:
 		return e.err
+	case <-rivalLoaded:
+		return ErrRivalLoaded
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -170,7 +197,7 @@ func (c *Cache) useEntry(cached *entry, use func(*bucketlist.ServedBucket) error
 	return true, err
 }
 
-func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc) (*entry, error) {
+func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc, isTentative bool) (*entry, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := c.entries[hash]
@@ -180,11 +207,13 @@ func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc) (*entry
 	case fetch == nil && (cached == nil || cached.bucket == nil):
 		return nil, ErrNotCached
 	case cached == nil:
-		cached = &entry{done: make(chan struct{})}
+		cached = &entry{done: make(chan struct{}), isTentative: true}
+		cached.ctx, cached.cancel = context.WithCancel(context.WithValue(c.ctx, entryKey{}, cached))
 		c.entries[hash] = cached
 		c.fetches.Go(func() { c.fillEntry(cached, hash, fetch) })
 	}
 	cached.usedAt = time.Now()
+	cached.isTentative = cached.isTentative && isTentative
 	return cached, nil
 }
 
@@ -197,6 +226,13 @@ func (c *Cache) fillEntry(added *entry, hash chain.Hash, fetch bucketlist.FetchF
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer close(added.done)
+	added.cancel()
+	if c.entries[hash] != added { // LoadTentatively has abandoned it.
+		if added.err = cmp.Or(err, context.Canceled); err == nil {
+			bucket.Release()
+		}
+		return
+	}
 	if added.bucket, added.err, added.usedAt = bucket, err, time.Now(); err != nil {
 		delete(c.entries, hash)
 		slog.Debug("bucket not loaded", "hash", hash, "error", err)
@@ -208,20 +244,15 @@ func (c *Cache) fillEntry(added *entry, hash chain.Hash, fetch bucketlist.FetchF
 
 func (c *Cache) loadBucket(added *entry, hash chain.Hash, fetch bucketlist.FetchFunc) (*bucketlist.ServedBucket, error) {
 	c.removeLeftovers()
-	// The directory deletes a file as soon as it is released.
-	directory, err := bucketlist.OpenDirectory(c.options.Directory, bucketlist.DirectoryOptions{MaxUnreferencedBytes: 1, ReportDamage: c.options.ReportDamage})
+	directory, err := bucketlist.OpenDirectory(c.options.Directory, bucketlist.DirectoryOptions{})
 	if err != nil {
 		return nil, err
 	}
-	ctx, abort := context.WithCancelCause(c.ctx)
+	ctx, abort := context.WithCancelCause(added.ctx)
 	defer abort(nil)
 	go c.watchFetches(ctx, abort)
-	noteProgress := func() {
-		if ctx.Err() == nil { // The bucket keeps the observer, and calls it whenever it is served or scrubbed.
-			c.progressCount.Add(1)
-		}
-	}
-	return directory.OpenServed(activity.WithObserver(ctx, noteProgress), hash, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	ctx = activity.WithObserver(ctx, func() { c.progressCount.Add(1) })
+	return directory.LoadServed(ctx, hash, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		err := fetch(ctx, hash, func(content io.Reader) error {
 			startTime, admitted := time.Now(), &admittedReader{cache: c, entry: added, task: c.options.Cores.NewTask(), content: content, abort: abort}
 			defer admitted.task.Release()
@@ -251,6 +282,7 @@ func (r *admittedReader) Read(buffer []byte) (int, error) {
 	r.task.AcquireForBlock(int(r.entry.waiterCount.Load()))
 	count, err := r.content.Read(buffer)
 	r.sizeBytes += int64(count)
+	r.entry.loadedBytes.Add(int64(count))
 	c.progressCount.Add(1)
 	if freeBytes := c.options.CapacityBytes - r.sizeBytes; c.GetSizeBytes() > freeBytes {
 		c.evict(func(cached *entry) bool { return c.sizeBytes > freeBytes && time.Since(cached.usedAt) > useTimeout })
@@ -308,7 +340,10 @@ func (c *Cache) Scrub(ctx context.Context, sink io.Writer) error {
 	c.mutex.Unlock()
 	var failures []error
 	for _, cached := range entries {
-		_, err := c.useEntry(cached, func(bucket *bucketlist.ServedBucket) error { return bucket.Verify(sink) })
+		_, err := c.useEntry(cached, func(bucket *bucketlist.ServedBucket) error {
+			_, err := bucket.WriteTo(sink)
+			return err
+		})
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"ledgersync/internal/platform/fanout"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -173,7 +174,10 @@ func ReadConcurrently(source io.Reader, consume func(io.Reader) error) error {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		pipe.CloseWithError(CopyBlocks(pipe, source))
+		pipe.CloseWithError(fanout.Copy(source, func(block []byte) error {
+			_, err := pipe.Write(block)
+			return err
+		}))
 	}()
 	err := consume(input)
 	_ = input.Close() // never fails

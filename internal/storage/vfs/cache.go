@@ -43,6 +43,10 @@ type CacheFile interface {
 	Unmap(mapping []byte)
 	// DisableReadAhead makes a page fault in mapping read only that page.
 	DisableReadAhead(mapping []byte)
+	// IsResident reports whether the bytes of mapping from start up to end are in the page cache. It is true if that is unknown.
+	IsResident(mapping []byte, start, end int) bool
+	// StartRead starts to read a part of the file into the page cache, and does not wait for it.
+	StartRead(offset, sizeBytes int64)
 }
 
 type osCacheFile struct{ *os.File }
@@ -100,3 +104,9 @@ func (osCacheFile) Unmap(mapping []byte) {
 func (osCacheFile) DisableReadAhead(mapping []byte) {
 	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // only advice
 }
+
+func (osCacheFile) IsResident(mapping []byte, start, end int) bool {
+	return start == end || isResident(mapping[start-start%os.Getpagesize():end])
+}
+
+func (f osCacheFile) StartRead(offset, sizeBytes int64) { adviseRead(f.File, offset, sizeBytes) }

@@ -3,6 +3,8 @@ package vfs
 import (
 	"io/fs"
 	"os"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,4 +42,17 @@ func writeDirectly(file *os.File, data []byte) int {
 	byteCount, _ := unix.Write(int(file.Fd()), data)
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0) // clearing the flag cannot fail
 	return max(byteCount, 0)
+}
+
+// isResident reports whether the page cache has all of pages, a part of a mapping that starts at a page boundary.
+func isResident(pages []byte) bool {
+	var flags [64]byte
+	pageBytes := os.Getpagesize()
+	for part := range slices.Chunk(pages, len(flags)*pageBytes) {
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&flags[0])))
+		if errno == 0 && slices.ContainsFunc(flags[:(len(part)-1)/pageBytes+1], func(flag byte) bool { return flag&1 == 0 }) {
+			return false
+		}
+	}
+	return true
 }

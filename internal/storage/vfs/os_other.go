@@ -17,3 +17,6 @@ func syncData(file *os.File) error { return file.Sync() }
 
 // writeDirectly writes nothing outside Linux.
 func writeDirectly(*os.File, []byte) int { return 0 }
+
+// isResident is true, since adviseRead could not read the pages ahead.
+func isResident([]byte) bool { return true }

@@ -24,6 +24,8 @@ const (
 	// BucketsPath takes a GET of BucketsPath+"/HASH", for the whole bucket, and a POST of a bucketlist query.
 	// The reply to that is a MinLZ stream of the hash, two little-endian 64-bit numbers and the answer. They are BucketBytes and QueueTime of BucketAnswer.
 	BucketsPath = "/store/buckets"
+	// RaceSuffix, after the hash in a POST, loads the bucket for as long as the request lasts.
+	RaceSuffix = "/race"
 	// ScopeParameter, in a GET, is a BucketScope.
 	ScopeParameter = "scope"
 	// PeerParameter is the address of a store that may have the bucket in its cache.
@@ -53,6 +55,8 @@ const (
 	ScopeMirrors BucketScope = "mirrors"
 	// ScopeStatus gives a BucketStatus instead of the bucket.
 	ScopeStatus BucketScope = "status"
+	// ScopeProgress gives the number of bytes that the store has loaded of it.
+	ScopeProgress BucketScope = "progress"
 )
 
 // BucketStatus is how soon a store can supply a bucket without the mirrors.
@@ -75,6 +79,21 @@ func (c *Client) ProbeBucket(ctx context.Context, address string, hash chain.Has
 		return BucketUnknown
 	}
 	return BucketStatus(text)
+}
+
+// FetchBucketProgress returns how many bytes of a bucket the store at address has loaded.
+func (c *Client) FetchBucketProgress(ctx context.Context, address string, hash chain.Hash) (int64, error) {
+	text, err := c.fetchText(ctx, address, fmt.Sprintf("%s/%s?%s=%s", BucketsPath, hash, ScopeParameter, ScopeProgress))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(string(text), 10, 64)
+}
+
+// RaceBucket returns nil once the store of route has loaded a bucket. That load ends with ctx, unless others need it.
+func (c *Client) RaceBucket(ctx context.Context, route BucketRoute, hash chain.Hash) error {
+	_, err := c.post(ctx, route, fmt.Sprintf("%s/%s%s", BucketsPath, hash, RaceSuffix), nil)
+	return err
 }
 
 // BucketRoute is the store to ask for a bucket, and another that may have it.

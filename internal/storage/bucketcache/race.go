@@ -1,0 +1,142 @@
+package bucketcache
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+)
+
+// A load that this machine makes slow is raced by another store. One that its source makes slow is not, since a
+// second download would only take bandwidth from the first. See journal/served-buckets.md.
+const (
+	// raceInterval is the time over which the rate of a load is measured.
+	raceInterval = 2 * time.Second
+	// minLoadBytesPerSecond is about half of what one core loads.
+	minLoadBytesPerSecond = 100 << 20
+	// minRivalSpeedup is how much faster a rival must be to continue.
+	minRivalSpeedup = 2
+)
+
+// ErrRivalLoaded tells a caller of UseOrRace to ask the rival, which has the bucket while this cache is still loading it.
+var ErrRivalLoaded = errors.New("another store has loaded the bucket first")
+
+// Rival is the same bucket in the cache of another store.
+type Rival interface {
+	// Load calls LoadTentatively there.
+	Load(ctx context.Context) error
+	// GetLoadedBytes calls Cache.GetLoadedBytes there.
+	GetLoadedBytes(ctx context.Context) (int64, error)
+}
+
+type entryKey struct{}
+
+// MeterSource returns source, the compressed input of the fetch that has ctx. The time between its reads is this machine's.
+func MeterSource(ctx context.Context, source io.Reader) io.Reader {
+	if loading, isFetch := ctx.Value(entryKey{}).(*entry); isFetch {
+		return &meteredSource{source: source, entry: loading}
+	}
+	return source
+}
+
+type meteredSource struct {
+	source     io.Reader
+	entry      *entry
+	returnTime time.Time // of the last read
+}
+
+func (m *meteredSource) Read(buffer []byte) (int, error) {
+	if !m.returnTime.IsZero() {
+		m.entry.localTime.Add(int64(time.Since(m.returnTime)))
+	}
+	count, err := m.source.Read(buffer)
+	m.returnTime = time.Now()
+	return count, err
+}
+
+// GetLoadedBytes returns how much content the fetch of a bucket has delivered in all its attempts, or 0.
+func (c *Cache) GetLoadedBytes(hash chain.Hash) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cached := c.entries[hash]; cached != nil {
+		return cached.loadedBytes.Load()
+	}
+	return 0
+}
+
+// LoadTentatively returns nil once a bucket is cached. A fetch that it starts ends with ctx, unless Use has been called for the bucket.
+func (c *Cache) LoadTentatively(ctx context.Context, hash chain.Hash, fetch bucketlist.FetchFunc) error {
+	cached, err := c.findOrFetch(hash, fetch, true)
+	if err != nil {
+		return err
+	}
+	err = cached.waitForLoad(ctx, nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cached.isTentative && cached.bucket == nil && c.entries[hash] == cached {
+		delete(c.entries, hash)
+		cached.cancel()
+	}
+	return err
+}
+
+// startRace watches the load of loading until it ends, unless that has been started. It returns loading.rivalLoaded.
+func (c *Cache) startRace(loading *entry, hash chain.Hash, rival Rival) <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if loading.rivalLoaded == nil && loading.ctx.Err() == nil {
+		loaded := make(chan struct{})
+		loading.rivalLoaded = loaded
+		c.fetches.Go(func() {
+			if loading.watchLoad(rival) {
+				slog.Info("another store has loaded a bucket first", "hash", hash, "local_bytes", loading.loadedBytes.Load())
+				close(loaded)
+			}
+		})
+	}
+	return loading.rivalLoaded
+}
+
+// watchLoad reports whether rival has loaded the bucket before the load of e has ended. Each lost race doubles the time to the next.
+func (e *entry) watchLoad(rival Rival) bool {
+	for interval := raceInterval; ; {
+		startBytes, startLocalTime := e.loadedBytes.Load(), e.localTime.Load()
+		if !wait.Sleep(e.ctx, interval) {
+			return false
+		}
+		isSlow := float64(e.loadedBytes.Load()-startBytes) < minLoadBytesPerSecond*interval.Seconds()
+		isLocallyBound := time.Duration(e.localTime.Load()-startLocalTime) > interval/2
+		if !isSlow || !isLocallyBound || e.waiterCount.Load() == 0 {
+			continue
+		}
+		if e.runRace(rival) {
+			return true
+		}
+		interval *= 2
+	}
+}
+
+// runRace has rival load the bucket for as long as that is much faster, and reports whether it has finished.
+func (e *entry) runRace(rival Rival) bool {
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	ctx, cancel := context.WithCancel(e.ctx)
+	defer cancel()
+	startBytes := e.loadedBytes.Load()
+	monitor.Go(func() {
+		defer cancel()
+		for wait.Sleep(ctx, raceInterval) {
+			rivalBytes, err := rival.GetLoadedBytes(ctx)
+			if err != nil || rivalBytes <= minRivalSpeedup*(e.loadedBytes.Load()-startBytes) {
+				return
+			}
+		}
+	})
+	return rival.Load(ctx) == nil
+}

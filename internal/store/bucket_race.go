@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/bucketcache"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
+)
+
+// peerBucket implements bucketcache.Rival.
+type peerBucket struct {
+	client *storeclient.Client
+	route  storeclient.BucketRoute
+	hash   chain.Hash
+}
+
+func (p peerBucket) Load(ctx context.Context) error { return p.client.RaceBucket(ctx, p.route, p.hash) }
+
+func (p peerBucket) GetLoadedBytes(ctx context.Context) (int64, error) {
+	return p.client.FetchBucketProgress(ctx, p.route.Address, p.hash)
+}
+
+// findRival returns the bucket at the peer that request names, which its sender asks after a failure, or nil.
+func (s *server) findRival(request *http.Request, hash chain.Hash) bucketcache.Rival {
+	parameters := request.URL.Query()
+	route := storeclient.BucketRoute{Address: parameters.Get(storeclient.PeerParameter)}
+	// A merge, whose inputs are unproven, asks only one store.
+	if route.Address == "" || parameters.Has(storeclient.UnprovenParameter) {
+		return nil
+	}
+	route.CommitCheckpoint, _ = parseSequence(parameters.Get(storeclient.CommitParameter)) // It is only a hint.
+	return peerBucket{s.client, route, hash}
+}
+
+// handleBucketRace answers storeclient.Client.RaceBucket.
+func (s *server) handleBucketRace(response http.ResponseWriter, request *http.Request) error {
+	hash, err := chain.ParseHash(request.PathValue("hash"))
+	if err != nil {
+		return fmt.Errorf("%w: %w", storeclient.ErrNotFound, err)
+	}
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // The sender watches the progress.
+	defer keepAlive.Stop()
+	return s.bucketCache.LoadTentatively(request.Context(), hash, s.newBucketFetch(request))
+}
