@@ -121,6 +121,12 @@ type Engine interface {
 	Open(ctx context.Context, start *chain.Ledger) (Session, error)
 }
 
+// Preparer is implemented by an Engine that can do a part of its work without the state.
+type Preparer interface {
+	// PrepareInput records the result in ledgers, which are anchored input. They close as without it, at a lower cost.
+	PrepareInput(ledgers []chain.Ledger)
+}
+
 // Session closes consecutive ledgers. It is not safe for concurrent use.
 type Session interface {
 	// Advance closes input: consecutive anchored ledgers of one checkpoint that

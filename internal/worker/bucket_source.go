@@ -46,6 +46,8 @@ func (l *lease) recordHomes(state *archive.State) {
 // GetBucket implements engine.Source.
 func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 	l := getLease(ctx)
+	l.bucketFetchCount.Add(1)
+	defer l.bucketFetchCount.Add(-1)
 	home := bucketHome{key: binary.BigEndian.Uint64(hash[:]), isShared: true}
 	if recorded, isKnown := l.homes.Load(hash); isKnown {
 		home = recorded.(bucketHome)

@@ -286,7 +286,7 @@ func (f *fixture) startWorker() {
 		requireNoError(f.t, <-f.workerDone)
 		for name, budget := range map[string]*byteBudget{
 			"input": f.memory.input, "batches": f.memory.batches, "spool": f.memory.spool, "workingSets": f.memory.workingSets,
-			"followerInput": f.memory.followerInput, "followerBatches": f.memory.followerBatches,
+			"followerInput": f.memory.followerInput, "followerBatches": f.memory.followerBatches, "preparedInput": f.memory.preparedInput,
 		} {
 			if !budget.tryReserveBytes(budget.capacityBytes) {
 				f.t.Errorf("the %s budget was not released", name)

@@ -32,6 +32,8 @@ type lease struct {
 	activity                 atomic.Uint64
 	uploadCount              atomic.Int32 // unfinished ones
 	stage                    atomic.Int32
+	// storeWaitCount is the number of states whose deep buckets it waits for, and bucketFetchCount that of the buckets it fetches itself.
+	storeWaitCount, bucketFetchCount atomic.Int32
 	// sampledLedgerCount is worker.closedLedgerCount at the last report.
 	sampledLedgerCount atomic.Uint64
 

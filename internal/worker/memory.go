@@ -28,6 +28,8 @@ const (
 	bucketFetchBytes = 4 << 20
 	// minHeapBytes is the budget up to which there is no arena. It suffices for 1,000 transactions a ledger.
 	minHeapBytes = 512 << 20
+	// maxPreparedBytes is the input of about a million transactions, whose preparation takes a core a quarter of a minute.
+	maxPreparedBytes = 256 << 20
 	// garbagePercent trades memory for fewer collections, up to the memory limit.
 	garbagePercent = 100
 	// coresPerChunk is what one chunk uses at least: one core executes, and others verify signatures and write segments.
@@ -38,7 +40,7 @@ const (
 type memoryPlan struct {
 	// chunkSlots is the number of chunks that run at once. The sizes apply to each, and the budgets to all.
 	chunkSlots int
-	// heapBytes is the budget less arenaBytes.
+	// heapBytes is the budget less arenaBytes and preparedInput.
 	heapBytes         int64
 	entryCacheBytes   int64
 	keyCacheBytes     int64
@@ -64,6 +66,7 @@ type memoryPlan struct {
 	advanceBytes  int64
 	bucketFetches *byteBudget // buffers of the snapshot buckets that are arriving
 	input         *byteBudget // fetched transactions that wait for the engine
+	preparedInput *byteBudget // input that chunks have prepared while they waited for the stores
 	batches       *byteBudget // closed ledgers that wait for the segment writer
 	spool         *byteBudget // segments that wait for a store
 	// workingSets makes two chunks take turns, by segment, where both do not fit.
@@ -99,12 +102,19 @@ func newMemoryPlan(budgetBytes int64, chunkSlots int) *memoryPlan {
 		advanceBytes:       min(chunkBytes/256, 4<<20),
 		bucketFetches:      newByteBudget(budgetBytes / 4),
 		input:              newByteBudget(budgetBytes / 16),
+		preparedInput:      newByteBudget(0),
 		batches:            newByteBudget(min(budgetBytes/16, 128<<20*int64(chunkSlots))),
 		spool:              newByteBudget(budgetBytes / 16),
 		workingSets:        newByteBudget(budgetBytes / 3),
 		followerInput:      newByteBudget(budgetBytes / 32),
 		followerBatches:    newByteBudget(budgetBytes / 32),
 	}
+}
+
+// allowPreparedInput takes preparedInput from the arena, of which a chunk without the deep levels needs little.
+func (m *memoryPlan) allowPreparedInput() {
+	m.preparedInput = newByteBudget(min(m.arenaBytes/4, maxPreparedBytes*int64(m.chunkSlots)))
+	m.arenaBytes -= m.preparedInput.capacityBytes
 }
 
 // resolveMemoryBudget returns configuredBytes, or for 0 half of the memory that

@@ -45,9 +45,17 @@ type prefetchedCheckpoint struct {
 
 	ledgers       []chain.Ledger
 	err           error
+	budget        *byteBudget // of reservedBytes
 	reservedBytes int64
 	// estimatedBytes is the size that its headers suggest.
 	estimatedBytes int64
+}
+
+// releaseBytes ends the reservation of c, which is done. A nil c is allowed.
+func (c *prefetchedCheckpoint) releaseBytes() {
+	if c != nil {
+		c.budget.releaseBytes(c.reservedBytes)
+	}
 }
 
 // sizeSample is the estimated and the actual size of one checkpoint.
@@ -70,16 +78,18 @@ type prefetcher struct {
 	anchors   []chain.Anchor // of the checkpoints not started yet
 	window    []*prefetchedCheckpoint
 	takeTimes []time.Time // within prefetchHorizon
-	// takenBytes is the reservation that the last taken checkpoint keeps, because the next one does not fit beside it.
-	takenBytes int64
-	releases   sync.WaitGroup
+	// windowSize is the number of checkpoints that the engine's rate calls for. After prepareAhead, window has more.
+	windowSize int
+	// taken is the reservation that the last taken checkpoint keeps, because the next one does not fit beside it, or nil.
+	taken    *prefetchedCheckpoint
+	releases sync.WaitGroup
 	// lastTaken is nil before the first checkpoint is taken. The fetches read it.
 	lastTaken atomic.Pointer[sizeSample]
 }
 
 // startPrefetcher starts to fetch the checkpoint of each anchor, up to that anchor.
 func startPrefetcher(l *lease, anchors []chain.Anchor, budget *byteBudget) *prefetcher {
-	p := &prefetcher{lease: l, budget: budget, anchors: anchors}
+	p := &prefetcher{lease: l, budget: budget, anchors: anchors, windowSize: initialWindow}
 	p.fillWindow(initialWindow)
 	return p
 }
@@ -88,7 +98,7 @@ func (p *prefetcher) fillWindow(size int) {
 	for len(p.window) < size && len(p.anchors) > 0 {
 		ctx, cancel := context.WithCancel(p.lease.ctx)
 		admissionContext, admit := context.WithCancel(ctx)
-		checkpoint := &prefetchedCheckpoint{anchor: p.anchors[0], cancel: cancel, admit: admit}
+		checkpoint := &prefetchedCheckpoint{anchor: p.anchors[0], budget: p.budget, cancel: cancel, admit: admit}
 		checkpoint.reserved, checkpoint.done = make(chan struct{}), make(chan struct{})
 		var previousReserved <-chan struct{}
 		if len(p.window) > 0 {
@@ -137,10 +147,10 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 	next.cancel()
 	p.lastTaken.Store(&sizeSample{next.estimatedBytes, countBytes(next.ledgers)})
 	if next.err == nil && countBytes(next.ledgers) > p.lease.worker.memory.heapBytes/largeCheckpointDivisor {
-		p.takenBytes = next.reservedBytes
+		p.taken = &prefetchedCheckpoint{budget: next.budget, reservedBytes: next.reservedBytes}
 		return next.ledgers, nil
 	}
-	p.budget.releaseBytes(next.reservedBytes)
+	next.releaseBytes()
 	if next.err != nil {
 		return next.ledgers, next.err
 	}
@@ -148,7 +158,8 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 	for p.takeTimes = append(p.takeTimes, now); now.Sub(p.takeTimes[0]) > prefetchHorizon; {
 		p.takeTimes = p.takeTimes[1:]
 	}
-	p.fillWindow(min(max(minWindow+len(p.takeTimes), int(smallWindowBytes/countBytes(next.ledgers))), maxWindow))
+	p.windowSize = min(max(minWindow+len(p.takeTimes), int(smallWindowBytes/countBytes(next.ledgers))), maxWindow)
+	p.fillWindow(p.windowSize)
 	if len(p.window) > 0 {
 		p.window[0].admit()
 	}
@@ -162,13 +173,14 @@ func (p *prefetcher) isLastOversized() bool {
 }
 
 func (p *prefetcher) releaseTakenBytes() {
-	p.budget.releaseBytes(p.takenBytes)
-	p.takenBytes = 0
+	p.taken.releaseBytes()
+	p.taken = nil
 }
 
 // iterateReady yields the next checkpoints as far as they have arrived, without taking them.
+// It ends at windowSize, since the entries that all prepared checkpoints read would not fit in the engine's cache.
 func (p *prefetcher) iterateReady(yield func([]chain.Ledger) bool) {
-	for _, checkpoint := range p.window {
+	for _, checkpoint := range p.window[:min(len(p.window), p.windowSize)] {
 		select {
 		case <-checkpoint.done:
 			if checkpoint.err != nil || !yield(checkpoint.ledgers) {
@@ -191,7 +203,7 @@ func (p *prefetcher) dropAbove(end chain.Sequence) {
 		dropped.cancel()
 		p.releases.Go(func() {
 			<-dropped.done
-			p.budget.releaseBytes(dropped.reservedBytes)
+			dropped.releaseBytes()
 		})
 	}
 }

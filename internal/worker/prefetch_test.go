@@ -10,7 +10,7 @@ func TestLargeCheckpointKeepsItsReservationUntilTheNextIsNeeded(t *testing.T) {
 	memory := newMemoryPlan(128<<20, 1)
 	for sizeBytes, expected := range map[int]bool{9 << 20: true, 16 << 20: false} {
 		fetched := &prefetchedCheckpoint{
-			anchor: chain.Anchor{Ledger: 63}, cancel: func() {}, admit: func() {}, done: make(chan struct{}),
+			anchor: chain.Anchor{Ledger: 63}, budget: memory.input, cancel: func() {}, admit: func() {}, done: make(chan struct{}),
 			ledgers: []chain.Ledger{{Transactions: make([]byte, sizeBytes)}}, reservedBytes: memory.input.reserveBytes(t.Context(), int64(sizeBytes)),
 		}
 		close(fetched.done)

@@ -207,7 +207,7 @@ func (l *lease) replayChunk() (*replayer, error) {
 	defer input.stop()
 	r := l.worker.takeRetainedReplayer(start, l.remoteLevel > 0)
 	if r == nil {
-		if r, err = l.openAnchoredReplayer(start); err != nil {
+		if r, err = l.openWhilePreparing(start, input); err != nil {
 			return nil, err
 		}
 	}

@@ -47,6 +47,8 @@ func (d *deepSource) startParts(listed []deeplevels.Part) stagedParts {
 
 // waitForStart is waitUntilUsable for the parts of a lease's state.
 func (p stagedParts) waitForStart(l *lease) error {
+	l.storeWaitCount.Add(1)
+	defer l.storeWaitCount.Add(-1)
 	startTime := time.Now()
 	err := p.waitUntilUsable(l.ctx)
 	if time.Since(startTime) > storeclient.KeepAliveInterval {

@@ -71,12 +71,15 @@ func Run(ctx context.Context, options Options) error {
 	}
 	chunkSlots := countChunkSlots(&options, runtime.GOMAXPROCS(0), budgetBytes)
 	memory := newMemoryPlan(budgetBytes, chunkSlots)
+	if options.BucketDirectory == "" { // Workers that share their buckets load whole snapshots by default.
+		memory.allowPreparedInput()
+	}
 	if !options.SharesProcess {
 		// A page fault in a bucket file blocks its thread without the runtime starting another.
 		if runtime.GOMAXPROCS(0) == 1 {
 			runtime.GOMAXPROCS(2)
 		}
-		configureCollector(memory.heapBytes)
+		configureCollector(memory.heapBytes + memory.preparedInput.capacityBytes)
 	}
 	w, err := newWorker(options, memory, cmp.Or[vfs.FS](options.FS, vfs.OS{}))
 	if err != nil {

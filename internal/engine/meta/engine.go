@@ -69,6 +69,13 @@ func (e *Engine) canExecute(ledger *chain.Ledger) bool {
 	return e.options.Executor != nil && err == nil && replay.IsProtocolSupported(header.Version)
 }
 
+// PrepareInput implements engine.Preparer.
+func (e *Engine) PrepareInput(ledgers []chain.Ledger) {
+	if e.canExecute(&ledgers[len(ledgers)-1]) {
+		e.options.Executor.PrepareInput(ledgers)
+	}
+}
+
 // Open implements engine.Engine.
 func (e *Engine) Open(ctx context.Context, start *chain.Ledger) (engine.Session, error) {
 	s := &session{Engine: e, prover: Prover{networkID: archive.ComputeNetworkID(e.options.Passphrase), directory: e.options.Buckets.WithObserver(ctx)}}

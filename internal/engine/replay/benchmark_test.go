@@ -13,7 +13,12 @@ import (
 
 // BenchmarkAdvance replays the last 200,000 transactions of the archive
 // directory $LEDGERSYNC_BENCHMARK_ARCHIVE from a snapshot, with cold caches.
-func BenchmarkAdvance(b *testing.B) {
+func BenchmarkAdvance(b *testing.B) { benchmarkAdvance(b, false) }
+
+// BenchmarkAdvancePrepared is BenchmarkAdvance after PrepareInput, whose time it reports separately.
+func BenchmarkAdvancePrepared(b *testing.B) { benchmarkAdvance(b, true) }
+
+func benchmarkAdvance(b *testing.B, isPrepared bool) {
 	source := archiveDirectory(os.Getenv("LEDGERSYNC_BENCHMARK_ARCHIVE"))
 	if source == "" {
 		b.Skip("set LEDGERSYNC_BENCHMARK_ARCHIVE to the archive directory of a generated chain")
@@ -29,6 +34,14 @@ func BenchmarkAdvance(b *testing.B) {
 	}
 	startLedgers := source.readInput(start)
 	options := Options{Passphrase: tip.NetworkPassphrase, Buckets: must(bucketlist.OpenDirectory(b.TempDir(), bucketlist.DirectoryOptions{}))}
+	if isPrepared {
+		preparer, began := NewEngine(options, source), time.Now()
+		for _, ledgers := range checkpoints {
+			preparer.PrepareInput(ledgers)
+		}
+		preparationTime := time.Since(began)
+		defer b.ReportMetric(float64(preparationTime.Nanoseconds())/float64(transactionCount), "prepare-ns/transaction")
+	}
 	var elapsed time.Duration
 	for b.Loop() {
 		session := must(NewEngine(options, source).Open(b.Context(), &startLedgers[len(startLedgers)-1]))

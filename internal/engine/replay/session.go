@@ -128,7 +128,7 @@ func (s *session) replayLedgers(ctx context.Context, input []chain.Ledger, verif
 		if err := ctx.Err(); err != nil {
 			return ledgers, err
 		}
-		ledger, err := s.replayLedger(&input[index], verifier, nil)
+		ledger, err := s.replayLedger(&input[index], skipVerified(verifier, &input[index]), nil)
 		if err != nil {
 			return ledgers, err
 		}

@@ -22,6 +22,8 @@ type Ledger struct {
 	IsStitched bool
 	// StitchedMeta is the meta that the stores serve for such input and for the ledger that is closed from it, or nil.
 	StitchedMeta []byte
+	// VerifiedSignatures is set in engine input by engine.Preparer. It is valid only within the process.
+	VerifiedSignatures []uint64
 }
 
 // Bucket is the immutable content of one bucket. It is safe for concurrent use.

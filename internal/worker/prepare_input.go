@@ -1,0 +1,72 @@
+package worker
+
+import (
+	"context"
+	"sync"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// openWhilePreparing is openAnchoredReplayer. While that only waits for the stores, input is fetched and prepared.
+func (l *lease) openWhilePreparing(start chain.Anchor, input *prefetcher) (*replayer, error) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	var preparation sync.WaitGroup
+	defer preparation.Wait()
+	defer cancel()
+	if l.remoteLevel > 0 {
+		preparation.Go(func() { input.prepareAhead(ctx) })
+	}
+	return l.openAnchoredReplayer(start)
+}
+
+// waitUntilIdle returns true once the lease waits for the stores' buckets and for none of its own, which
+// would compete with further input for the mirrors. It returns false if ctx ends first.
+func (l *lease) waitUntilIdle(ctx context.Context) bool {
+	for l.storeWaitCount.Load() == 0 || l.bucketFetchCount.Load() > 0 {
+		if !wait.Sleep(ctx, protocol.HeartbeatInterval) {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// prepareAhead fetches one checkpoint after another, and has the engine do the work that needs no state,
+// until ctx ends or memoryPlan.preparedInput is full. No other method of p may be called meanwhile.
+func (p *prefetcher) prepareAhead(ctx context.Context) {
+	preparer, isPreparer := p.lease.node.engine.(engine.Preparer)
+	for index := 0; isPreparer && p.lease.waitUntilIdle(ctx); index++ {
+		p.dropAbove(chain.Sequence(p.lease.last.Load()))
+		p.fillWindow(index + initialWindow)
+		if index >= len(p.window) {
+			return
+		}
+		checkpoint := p.window[index]
+		select {
+		case <-checkpoint.done:
+		case <-ctx.Done():
+			return
+		}
+		if checkpoint.err != nil {
+			return
+		}
+		preparer.PrepareInput(checkpoint.ledgers)
+		if !checkpoint.moveToBudget(p.lease.worker.memory.preparedInput) {
+			return
+		}
+	}
+}
+
+// moveToBudget reserves the size of the fetched c in target instead of its present budget, and reports whether it fits.
+func (c *prefetchedCheckpoint) moveToBudget(target *byteBudget) bool {
+	sizeBytes := countBytes(c.ledgers)
+	if !target.tryReserveBytes(sizeBytes) {
+		return false
+	}
+	c.releaseBytes()
+	c.budget = target
+	c.reservedBytes = sizeBytes
+	return true
+}
