@@ -93,6 +93,7 @@ func (m *machine) tick(now time.Time) {
 		m.peers.deleteAbsent(now)
 		m.sendHellos()
 		m.greetRelayedPeers()
+		m.remeasureDelays()
 		m.repeatRead()
 		m.repeatColdStart()
 	}
@@ -122,8 +123,9 @@ func (m *machine) receiveThrough(relay *peer, sender Process, received *message)
 	} else {
 		p.relayID = relay.ProcessID
 	}
-	if received.Recipient == m.self.ProcessID {
-		p.roundTrip = now.Sub(m.startTime) - received.Header.EchoTime
+	// A message that another link has overtaken measures nothing.
+	if received.Recipient == m.self.ProcessID && received.Header.SendTime == p.header.SendTime {
+		p.recordRoundTrip(now, now.Sub(m.startTime)-received.Header.EchoTime, wasLive)
 	}
 	if received.Cause != "" {
 		m.toldCause = received.Cause
@@ -264,6 +266,16 @@ func (m *machine) sendHellos() {
 		m.sendToAddress(address, &message{Kind: kindHello})
 	}
 	m.greetThroughRelay(addresses)
+}
+
+// remeasureDelays greets the peers whose round trip has just risen. Most pairs of members exchange no messages while the
+// group works, so one late message would otherwise slow this process's next election for up to maxFailureTimeout.
+func (m *machine) remeasureDelays() {
+	for _, p := range m.peers.listLive(m.now) {
+		if p.hasUnconfirmedDelay(m.now) {
+			m.sendToPeer(p, &message{Kind: kindHello})
+		}
+	}
 }
 
 // listLeaderCandidates returns the addresses of the last voters, and of the raft leaders that peers follow.

@@ -16,6 +16,8 @@ type peer struct {
 	header    header
 	heardTime time.Time
 	roundTrip time.Duration
+	// riseTime is when roundTrip was first measured after a silence, or last doubled.
+	riseTime time.Time
 	// replyTime is when it last answered a raft message.
 	replyTime time.Time
 	// isDisconnected is true from the end of its last link until its next message. A killed process needs no timeout.
@@ -31,6 +33,19 @@ func (p *peer) getNode() Node { return Node{p.Process, p.header.Incarnation.Raft
 
 func (p *peer) getTimeout() time.Duration {
 	return min(max(FailureTimeout, roundTripFactor*p.roundTrip), maxFailureTimeout)
+}
+
+func (p *peer) recordRoundTrip(now time.Time, sample time.Duration, wasLive bool) {
+	if !wasLive || sample > 2*p.roundTrip {
+		p.riseTime = now
+	}
+	p.roundTrip = sample
+}
+
+// hasUnconfirmedDelay reports whether the timeout is extended by a round trip that no later one has repeated.
+// A message that has waited out a pause or a partition measures that fault, and not the link.
+func (p *peer) hasUnconfirmedDelay(now time.Time) bool {
+	return p.getTimeout() > FailureTimeout && now.Sub(p.riseTime) < p.roundTrip
 }
 
 func (p *peer) isLive(now time.Time) bool {

@@ -78,3 +78,23 @@ func TestColdStartWaitsForAnAbsentStoreOnlyUntilItIsReplaced(t *testing.T) {
 		c.expectUnavailable("c0", "waiting for store s2:")
 	})
 }
+
+// A timeout that stayed extended would slow the election after the loss of the next zone.
+func TestMessagesThatWaitedOutAZoneFaultLeaveNoExtendedTimeout(t *testing.T) {
+	runCluster(t, 6, 3, func(c *testCluster) {
+		c.assignZones("abcabc", "abc")
+		for range 3 {
+			lost := c.listZone(c.zones[c.getRaftLeader("c0")])
+			others := c.listOthers(lost...)
+			heal := c.network.Partition(lost, others)
+			time.Sleep(4500 * time.Millisecond)
+			heal()
+			time.Sleep(protocol.HeartbeatInterval)
+			c.waitUntil(FailureTimeout, "the default timeout at every member", func() bool {
+				return !slices.ContainsFunc(c.listAll(), func(name string) bool { return c.hosts[name].GetLinkDelay() > 0 })
+			})
+			c.waitForQuorum(time.Minute, c.listAll()...)
+			time.Sleep(time.Second)
+		}
+	})
+}
