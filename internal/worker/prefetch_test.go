@@ -26,3 +26,12 @@ func TestLargeCheckpointKeepsItsReservationUntilTheNextIsNeeded(t *testing.T) {
 		memory.input.releaseBytes(memory.input.capacityBytes)
 	}
 }
+
+func TestEstimateIsScaledByTheErrorOfTheLastCheckpoint(t *testing.T) {
+	const mebibyte = 1 << 20
+	contractFees := &sizeSample{estimatedBytes: 1000 * mebibyte, actualBytes: 10 * mebibyte}
+	requireEqual(t, "first estimate", int64(mebibyte), (*sizeSample)(nil).correctEstimate(mebibyte))
+	requireEqual(t, "estimate for twice the fees", int64(20*mebibyte), contractFees.correctEstimate(2000*mebibyte))
+	requireEqual(t, "estimate after the fees have fallen", int64(10*mebibyte), contractFees.correctEstimate(50*mebibyte))
+	requireEqual(t, "estimate after empty ledgers", int64(50*mebibyte), (&sizeSample{6000, 1000}).correctEstimate(50*mebibyte))
+}
