@@ -31,6 +31,17 @@ func divideCap(limit float64, demands []float64) []float64 {
 	return shares
 }
 
+// sumBandwidthCaps returns the bytes a second that mirrors may send, or 0 if one has no cap.
+func sumBandwidthCaps(mirrors []protocol.MirrorConfig) (bytesPerSecond float64) {
+	for _, config := range mirrors {
+		if config.MaxMbitPerSecond == 0 {
+			return 0
+		}
+		bytesPerSecond += config.MaxMbitPerSecond * 1e6 / 8
+	}
+	return bytesPerSecond
+}
+
 // fetcher is a process that has a share of the sources' caps.
 type fetcher struct {
 	*session

@@ -324,6 +324,7 @@ func (l *leader) scheduleWorkers(now time.Time) error {
 		return err
 	}
 	l.workers.reviseEstimate(l.survey)
+	l.workers.scheduler.SetMirrorCap(now, sumBandwidthCaps(l.settings.Mirrors), l.mirrorUse.sumMirrorBytes())
 	l.workers.scheduler.SetCloning(l.clone.isActive)
 	l.workers.schedule(now, heldThrough, l.prefix.stitcher)
 	return nil

@@ -190,6 +190,16 @@ func (u *mirrorUse) sumBytes() (sizeBytes uint64) {
 	return sizeBytes
 }
 
+// sumMirrorBytes is sumBytes without the meta sources.
+func (u *mirrorUse) sumMirrorBytes() (sizeBytes uint64) {
+	for _, total := range u.totals {
+		if total.Kind != protocol.KindMetaSource {
+			sizeBytes += total.BytesFetched
+		}
+	}
+	return sizeBytes
+}
+
 // isFetchedByStores reports whether the stores are fetching snapshots from the mirrors.
 func (u *mirrorUse) isFetchedByStores(now time.Time) bool {
 	return now.Sub(u.storeFetchTime) < rateWindow

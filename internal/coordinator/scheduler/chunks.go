@@ -34,13 +34,14 @@ func (s *Scheduler) assignChunks(now time.Time) {
 		s.assignOrphans(now, runs)
 		return
 	}
-	addedCount := len(idle) + s.countJoiningSlots(now)
+	// Every waiting run gets a worker, whatever the mirrors' cap.
+	addedCount := min(len(idle)+s.countJoiningSlots(now), max(len(runs), s.countAllowedChunks(now)))
 	candidates := s.listRunCandidates(runs)
 	var floorSeconds float64
 	if addedCount <= len(idle) || len(runs) == 0 { // joining workers get the rest of the waiting runs
 		// Loads were measured while every worker loaded or uploaded. They are several
 		// times faster once most workers are idle, and a slow one is taken over.
-		loadShare := min(max(2*(1-float64(len(idle))/float64(s.countSlots())), minLoadShare), 1)
+		loadShare := min(max(2*(1-float64(min(len(idle), addedCount))/float64(s.countSlots())), minLoadShare), 1)
 		for _, c := range s.listLeaseCandidates(now, loadShare) {
 			floorSeconds = max(floorSeconds, criticalShare*s.getKeptSeconds(c, c.first))
 			candidates = append(candidates, c)
@@ -130,7 +131,7 @@ func (s *Scheduler) listLeaseCandidates(now time.Time, loadShare float64) []*can
 			continue
 		}
 		groupSize := 1
-		if w.countChunks() > w.slotCount {
+		if w.countRunningChunks() > w.slotCount {
 			groupSize = len(w.leases)
 		}
 		for leases := range slices.Chunk(w.leases, groupSize) {
@@ -147,7 +148,7 @@ func (s *Scheduler) newLeaseCandidate(now time.Time, leases []*lease, loadShare,
 	c := &candidate{loadShare: loadShare, minGainSeconds: minGain}
 	var longest float64
 	for _, l := range leases {
-		if l.Kind != protocol.LeaseReplay || l.isStalled(now) || l.isRetry {
+		if l.Kind != protocol.LeaseReplay || l.isStalled(now) || l.isRetry || l.isDraining {
 			continue
 		}
 		// The lease has advanced since its last report.

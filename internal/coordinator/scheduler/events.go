@@ -12,6 +12,10 @@ import (
 // rateInterval is the shortest time over which a lease's rate is measured.
 const rateInterval = protocol.HeartbeatInterval * 8 / 5
 
+// drainDelay exceeds the time in which a worker writes its last ledgers and uploads them to stores that keep up.
+// A worker that ends within it keeps its session, and can take over the next chunk without a load.
+const drainDelay = 4 * protocol.HeartbeatInterval
+
 // ApplyReport records a report of the named worker. A report with a Hello
 // connects the worker and replaces its leases by those that it lists. The error
 // is a trust.ConflictError.
@@ -112,8 +116,16 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 	if now.Sub(l.settlingTime) >= reportGrace {
 		l.settled, l.settling, l.settlingTime = l.settling, progress.Uploaded, now
 	}
+	if progress.Replayed != l.Replayed {
+		l.replayTime = now
+	}
+	l.isDraining = l.Kind == protocol.LeaseReplay && !l.isRetry && progress.Replayed >= l.Range.Last && now.Sub(l.replayTime) >= drainDelay
 	progress.Kind, progress.Range = l.Kind, l.Range
 	l.LeaseProgress = progress
+	s.updateRates(now, l)
+}
+
+func (s *Scheduler) updateRates(now time.Time, l *lease) {
 	if elapsed := now.Sub(l.rateTime); l.Kind == protocol.LeaseReplay && !l.Loading && elapsed >= rateInterval && l.Replayed > l.rateLedger {
 		estimate := s.estimate
 		rate := (estimate.GetWorkThrough(l.Replayed) - estimate.GetWorkThrough(l.rateLedger)) / elapsed.Seconds()
@@ -125,7 +137,7 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 		}
 		l.rate += (rate - l.rate) * weight
 		l.rateLedger, l.rateTime = l.Replayed, now
-		s.workRate += (l.rate*max(1, float64(l.worker.countChunks())/float64(l.worker.slotCount)) - s.workRate) / 8
+		s.workRate += (l.rate*max(1, float64(l.worker.countRunningChunks())/float64(l.worker.slotCount)) - s.workRate) / 8
 	}
 }
 

@@ -28,6 +28,9 @@ type lease struct {
 	// resultTime is that of the start or of the last upload. isStraggler is true if the next upload is overdue.
 	resultTime  time.Time
 	isStraggler bool
+	// replayTime is when Replayed last changed. isDraining is true once a chunk has waited drainDelay for its last uploads.
+	replayTime time.Time
+	isDraining bool
 	// startFetchedBytes is worker.fetchedBytes at the start.
 	startFetchedBytes uint64
 	// startsAtTip is true for a follower that this Scheduler has started at the newest snapshot.
@@ -71,7 +74,7 @@ func (w *worker) addLease(now time.Time, progress protocol.LeaseProgress) *lease
 	l := &lease{
 		LeaseProgress: progress, worker: w, startTime: now, activityTime: now, stallTimeout: stallTimeout, minLag: math.MaxUint32,
 		settled: progress.Range.First - 1, settling: progress.Uploaded, settlingTime: now,
-		rateLedger: progress.Replayed, rateTime: now, resultTime: now, startFetchedBytes: w.fetchedBytes,
+		rateLedger: progress.Replayed, rateTime: now, resultTime: now, replayTime: now, startFetchedBytes: w.fetchedBytes,
 	}
 	w.leases = append(w.leases, l)
 	return l

@@ -131,6 +131,7 @@ type Scheduler struct {
 	startTime    time.Time // of the first Schedule
 	workRate     float64   // operations a second of one worker, smoothed
 	loads        loadAverage
+	mirrorCap    mirrorCap
 	counters     Counters
 	lostLeases   []protocol.LostLease
 	badSnapshots []protocol.LeaseResult
@@ -298,6 +299,13 @@ func (w *worker) countChunks() int {
 	return w.countLeases(func(l *lease) bool { return !l.Kind.IsOpenEnded() })
 }
 
+// countRunningChunks leaves out the chunks that only wait for their uploads.
+func (w *worker) countRunningChunks() int { return w.countChunks() - w.countDrainingChunks() }
+
+func (w *worker) countDrainingChunks() int {
+	return w.countLeases(func(l *lease) bool { return l.isDraining })
+}
+
 func (w *worker) countLeases(matches func(*lease) bool) (count int) {
 	for _, l := range w.leases {
 		if matches(l) {
@@ -310,8 +318,10 @@ func (w *worker) countLeases(matches func(*lease) bool) (count int) {
 // countFreeSlots returns how many more chunks the cores of w can run. A follower that loads its
 // snapshot takes a slot if others can do the work, since the node is not synced without it.
 // A retry of the lowest block that only waits takes none, since each worker may have a copy of it.
+// Neither does a chunk that waits for its uploads, up to one for each slot, since it keeps its memory.
 func (s *Scheduler) countFreeSlots(now time.Time, w *worker) int {
-	return w.slotCount - w.countLeases(func(l *lease) bool {
+	drainingCount := w.countLeases(func(l *lease) bool { return l.isDraining && !l.isStalled(now) })
+	return w.slotCount + min(drainingCount, w.slotCount) - w.countLeases(func(l *lease) bool {
 		if l.isRetry && now.Sub(l.activityTime) > stallTimeout && s.size.Index(l.Range.Last) == s.findLowestBlock() {
 			return false
 		}
