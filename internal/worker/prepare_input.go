@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 
 	"ledgersync/internal/engine"
@@ -17,7 +18,11 @@ func (l *lease) openWhilePreparing(start chain.Anchor, input *prefetcher) (*repl
 	defer preparation.Wait()
 	defer cancel()
 	if l.remoteLevel > 0 {
-		preparation.Go(func() { input.prepareAhead(ctx) })
+		preparation.Go(func() {
+			if count := input.prepareAhead(ctx); count > 0 {
+				slog.Info("input prepared while the stores loaded buckets", "range", l.Range, "checkpoint_count", count)
+			}
+		})
 	}
 	return l.openAnchoredReplayer(start)
 }
@@ -35,28 +40,38 @@ func (l *lease) waitUntilIdle(ctx context.Context) bool {
 
 // prepareAhead fetches one checkpoint after another, and has the engine do the work that needs no state,
 // until ctx ends or memoryPlan.preparedInput is full. No other method of p may be called meanwhile.
-func (p *prefetcher) prepareAhead(ctx context.Context) {
+func (p *prefetcher) prepareAhead(ctx context.Context) (checkpointCount int) {
 	preparer, isPreparer := p.lease.node.engine.(engine.Preparer)
-	for index := 0; isPreparer && p.lease.waitUntilIdle(ctx); index++ {
-		p.dropAbove(chain.Sequence(p.lease.last.Load()))
-		p.fillWindow(index + initialWindow)
-		if index >= len(p.window) {
-			return
-		}
-		checkpoint := p.window[index]
-		select {
-		case <-checkpoint.done:
-		case <-ctx.Done():
-			return
-		}
-		if checkpoint.err != nil {
-			return
+	for isPreparer && p.lease.waitUntilIdle(ctx) {
+		checkpoint := p.waitForCheckpoint(ctx, checkpointCount)
+		if checkpoint == nil {
+			break
 		}
 		preparer.PrepareInput(checkpoint.ledgers)
+		checkpointCount++
 		if !checkpoint.moveToBudget(p.lease.worker.memory.preparedInput) {
-			return
+			break
 		}
 	}
+	return checkpointCount
+}
+
+// waitForCheckpoint returns the element of the window with the given index once it has
+// arrived. It returns nil if that has failed or is beyond the lease, or if ctx ends first.
+func (p *prefetcher) waitForCheckpoint(ctx context.Context, index int) *prefetchedCheckpoint {
+	p.dropAbove(chain.Sequence(p.lease.last.Load()))
+	p.fillWindow(index + initialWindow)
+	if index >= len(p.window) {
+		return nil
+	}
+	select {
+	case <-p.window[index].done:
+		if p.window[index].err == nil {
+			return p.window[index]
+		}
+	case <-ctx.Done():
+	}
+	return nil
 }
 
 // moveToBudget reserves the size of the fetched c in target instead of its present budget, and reports whether it fits.

@@ -28,7 +28,7 @@ func TestWaitingChunkPreparesItsInputWithinTheBudget(t *testing.T) {
 
 			input := startPrefetcher(l, anchors, f.memory.input)
 			l.storeWaitCount.Add(1)
-			input.prepareAhead(l.ctx)
+			requireEqual(t, "prepared checkpoints", test.expectedCount, input.prepareAhead(l.ctx))
 			requireEqual(t, "announced checkpoints stay within the window", true, len(slices.Collect(input.iterateReady)) <= initialWindow)
 			for index := range checkpointCount / 2 {
 				taken, err := input.takeCheckpoint(ledgers.Last)
