@@ -32,6 +32,20 @@ When the absent stores are given up, the home groups become those upload groups,
 | 48 without zones | 24 | 47 |
 | 15 in three zones | 15 of 105 | not counted |
 
+## Measurements
+
+All with real processes and a chain of 2M transactions, on a machine with a load average of 100 to 400.
+
+| Zone lost for good at 50% of a sync (emulated replay; 9 workers, 6 stores, two runs) | Seconds to synced | Queries failed for | Copies restored after, with a `store_timeout` of 20 s |
+|---|---|---|---|
+| None | 96.0, 96.8 | | |
+| Killed | 118.7, 118.3 | 0.7, 1.0 s | 20.9, 21.1 s |
+| Frozen | 129.0, 116.6 | 3.5, 1.6 s | 24.9, 22.5 s |
+| Cut off | 122.9, 118.9 | 2.9, 2.9 s | 23.5, 23.5 s |
+
+Losing a third of the workers halfway alone costs 1.25 times. Three full disks of 330 MB were synced 12 s after one large store was added (measured once).
+For the changes of size below, each store had its own network namespace and a link of 80 Mbit/s each way. The rate is the bytes that had to move, over those that the links of the smaller set of stores could carry meanwhile.
+
 ## What it costs
 
 One lost store is restored from its one or two partners, not from all stores, so their links bound that repair. A lost zone has as many sources as stores.
@@ -51,6 +65,8 @@ A slow store also slows the partner that it does not share with another group. A
   eight times the node's bytes, and a store reports a full disk by itself.
 - **The committed voters tell whether a zone may be lost.** The campaign hit a second zone when status allowed it, and lost the quorum in 3 of about 100 runs: once during a joint configuration, and twice
   while a listed voter was the process that had just been restarted. Remembering the previous voters fixed only the first. Status now says no for 3 s after any member connects or disconnects.
+- **A thawed zone is as good as new.** Messages that had waited for it counted as a round trip of 8 s, and two followers exchange no later ones, so their next election was up to eight times slower.
+  Freezing the zones of 12 real stores in turn, 3 s after each thaw, failed queries for 7.2 s. The campaign had not shown it.
 - **The groups can be committed at once.** That commit delayed the removal of a drained store behind it. They are committed after 3 s without a change.
 
 ## Voters and absent stores
