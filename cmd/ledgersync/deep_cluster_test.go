@@ -162,7 +162,7 @@ func TestStoresMakeTheObjectsOfDeepBuckets(t *testing.T) {
 	}
 }
 
-// The segments up to restartLedger have the four snaps of level 4 whose merge is the curr of level 5 at commitCheckpoint.
+// The chunk after restartLedger is shallow, and its segment stores the curr of level 5 at commitCheckpoint.
 func TestStoreMergesADeepBucketThatNoMirrorHas(t *testing.T) {
 	t.Parallel()
 	const restartLedger, commitCheckpoint = 3327, 3647

@@ -71,13 +71,19 @@ func (s *server) newBucketFetch(request *http.Request) bucketlist.FetchFunc {
 				s.logger.Debug("a segment did not supply a bucket", "hash", hash, "error", err)
 			}
 		}
+		id := segment.ObjectID{Checkpoint: commitCheckpoint, Hash: hash}
 		if commitCheckpoint != 0 {
-			err := s.mergeBucket(ctx, segment.ObjectID{Checkpoint: commitCheckpoint, Hash: hash}, consumeContent)
+			err := s.mergeBucket(ctx, id, false, consumeContent)
 			if s.logger.Debug("bucket merged", "hash", hash, "error", err); isFinal(err) {
 				return err
 			}
 		}
-		return s.mirrors.fetchBucket(ctx, hash, isUnproven, consumeContent)
+		err := s.mirrors.fetchBucket(ctx, hash, isUnproven, consumeContent)
+		lacksGoodCopy := !isFinal(err) && !isUnproven && !mirror.IsTransientFailure(err)
+		if lacksGoodCopy && commitCheckpoint != 0 && s.mergeBucket(ctx, id, true, consumeContent) == nil {
+			return nil
+		}
+		return err
 	}
 }
 

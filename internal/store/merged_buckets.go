@@ -41,8 +41,16 @@ type mergeInput struct {
 // mergeBucket calls consume with the merge of the snaps that make up the deep bucket id, if the node has at least half
 // of them. The mirrors then send the other snaps, which are smaller than their merge and which other chunks need too.
 // Nothing proves the state files that name the inputs, so consume must verify the hash.
-func (s *server) mergeBucket(ctx context.Context, id segment.ObjectID, consume func(content io.Reader) error) error {
-	inputs, err := s.planMerge(ctx, id)
+// With isLastResort, for a bucket without a good copy, any number of them may be missing.
+func (s *server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastResort bool, consume func(content io.Reader) error) error {
+	timeout := mergePlanTimeout
+	if isLastResort {
+		timeout = inputLoadTimeout
+	}
+	inputs, err := s.planMerge(ctx, id, timeout)
+	if err == nil && !isLastResort {
+		err = checkMergeInputs(inputs)
+	}
 	if err != nil {
 		return err
 	}
@@ -91,9 +99,9 @@ func (s *server) copyInput(ctx context.Context, input *mergeInput, output io.Wri
 	})
 }
 
-// planMerge returns the inputs of id, newest first, if merging them is better than fetching id.
-func (s *server) planMerge(ctx context.Context, id segment.ObjectID) ([]*mergeInput, error) {
-	ctx, cancel := context.WithTimeout(ctx, mergePlanTimeout)
+// planMerge returns the inputs of id, newest first.
+func (s *server) planMerge(ctx context.Context, id segment.ObjectID, timeout time.Duration) ([]*mergeInput, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	segments, stores := s.segments.Load(), s.mirrors.stores.Load()
 	if segments == nil || stores == nil {
@@ -118,7 +126,7 @@ func (s *server) planMerge(ctx context.Context, id segment.ObjectID) ([]*mergeIn
 		probes.Go(func() { inputs[index].status = s.client.ProbeBucket(ctx, routes[0].Address, part.Hash) })
 	}
 	probes.Wait()
-	return inputs, checkMergeInputs(inputs)
+	return inputs, nil
 }
 
 // checkMergeInputs returns an error if the bucket of inputs should come from the mirrors.
