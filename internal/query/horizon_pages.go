@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"net/http"
 	"sync"
@@ -196,8 +197,26 @@ func (h *Handler) appendRecords(ctx context.Context, records []*horizon.Record, 
 	return records, cmp.Or(err, memoryError)
 }
 
+// checkDescendingCursor refuses a cursor that a node which is further along the tip may have issued,
+// since the page would skip the ledgers between the watermark and that cursor.
+func (h *Handler) checkDescendingCursor(ctx context.Context, page *horizon.PageRequest) error {
+	sequence := page.IDs.Last.GetLedger()
+	if !page.IsDescending || page.Ledger != nil || page.IDs.Last == horizon.MaxID || sequence <= h.backend.GetReportedLedger() {
+		return nil
+	}
+	end, err := h.backend.GetWatermark(ctx)
+	watermark := end.Watermark.Ledger
+	if err == nil && end.Following && sequence > watermark && sequence-watermark <= maxReadyLagLedgers {
+		return horizon.NewStaleProblem(fmt.Sprintf("the watermark is %d, and the cursor is in ledger %d", watermark, sequence))
+	}
+	return err
+}
+
 // resolveFilters applies the parts of page that depend on the node, and returns a 404 for a ledger or a transaction that does not exist.
 func (h *Handler) resolveFilters(ctx context.Context, page *horizon.PageRequest) error {
+	if err := h.checkDescendingCursor(ctx, page); err != nil {
+		return err
+	}
 	if page.IsCursorNow {
 		end, err := h.confirmEndOfHistory(ctx)
 		if err != nil {

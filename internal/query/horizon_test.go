@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -236,6 +237,23 @@ func TestHorizonSaysAbsentOnlyAtTheEndOfHistory(t *testing.T) {
 	node.leaderReply.Store(&synced)
 	node.requireStatus("/horizon/ledgers/201", http.StatusServiceUnavailable)
 	node.requireStatus("/horizon/ledgers/202", http.StatusNotFound)
+}
+
+// A client that pages backward may get its cursor from a node that is ahead, and the next page from a clone.
+func TestDescendingCursorOfANodeThatIsAheadSkipsNoLedger(t *testing.T) {
+	t.Parallel()
+	node := startFollowingNode(t, getSharedChain(t), 200)
+	reply := *node.leaderReply.Load()
+	reply.Following = true
+	node.leaderReply.Store(&reply)
+	getPath := func(cursor int64) string { return fmt.Sprint("/ledgers?order=desc&cursor=", cursor) }
+	for _, accept := range []string{"application/json", "text/event-stream"} {
+		for cursor, expected := range map[int64]int{201 << 32: 200, 201<<32 + 1: 503, 204 << 32: 503, 1000 << 32: 200, math.MaxInt64: 200} {
+			node.requireStatus("/horizon"+getPath(cursor), expected, "Accept", accept)
+		}
+	}
+	node.raiseWatermark(203)
+	node.openStream(getPath(204 << 32)).requireIDs([]string{fmt.Sprint(203 << 32), fmt.Sprint(202 << 32)})
 }
 
 func (n *testNode) requireStatus(path string, expected int, headers ...string) testResponse {
