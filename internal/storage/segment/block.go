@@ -201,6 +201,16 @@ func parseRecord(block []byte, offset uint32, sequence chain.Sequence, buffer *[
 	return newLedger(sequence, &ledgercodec.Records{Header: header, Transactions: transactions, Results: results, Meta: meta})
 }
 
+// measureRecord returns the size of the record that starts block, which parseRecord has accepted.
+func measureRecord(block []byte) int {
+	getField := func(index int) int { return int(byteOrder.Uint32(block[4*index:])) }
+	sizeBytes := recordHeaderBytes + getField(3) + getField(4)
+	if getField(0) != flagInMeta {
+		sizeBytes += getField(1) + getField(2)
+	}
+	return sizeBytes
+}
+
 func newLedger(sequence chain.Sequence, records *ledgercodec.Records) (chain.Ledger, error) {
 	ledger, err := archive.NewLedger(records.Header)
 	if err != nil {

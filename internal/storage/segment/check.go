@@ -13,6 +13,9 @@ import (
 	"ledgersync/internal/storage/index"
 )
 
+// maxUnprovenMetaBytes bounds the meta of earlier ledgers that a check holds. A forged span could have 32 blocks of maxBlockBytes.
+var maxUnprovenMetaBytes = 16 << 20
+
 // CheckOptions is what a check knows beyond the segment.
 type CheckOptions struct {
 	// History, if not nil, lets the check cover the rows that depend on earlier ledgers.
@@ -88,8 +91,9 @@ func (r *Reader) checkContent(c *contentChecker) error {
 	c.receipt = chain.Receipt{Range: expected.Range, Start: expected.Start, End: expected.Start}
 	decoder := r.newDecoder()
 	defer decoder.release()
+	decoder.isChecking = true
 	// Only an unfinished span refers to earlier ledgers.
-	decoder.isChecking, decoder.mayReuseMemory = true, func() bool { return c.spans.open == nil }
+	decoder.mayReuseMemory = func() bool { return c.spans.open == nil || c.spans.open.retainedBytes == 0 }
 	var checkErr error
 	err = decoder.visitLedgers(expected.Range, func(ledger chain.Ledger, summary Summary) bool {
 		if checkErr = c.checkLedger(&ledger, summary); checkErr != nil {
@@ -136,6 +140,9 @@ func (c *contentChecker) checkLedger(ledger *chain.Ledger, stored Summary) error
 	}
 	if err := c.spans.addLedger(ledger, ledger.Meta != nil && c.hasLedgerBuckets, c.indexer); err != nil {
 		return err
+	}
+	if c.spans.open != nil {
+		c.spans.open.limitRetainedMeta(maxUnprovenMetaBytes)
 	}
 	if HasShadows(header.Version) {
 		c.lastShadowed = ledger.Sequence

@@ -21,8 +21,10 @@ type ledgerDecoder struct {
 	// mayReuseMemory, if not nil, makes the ledgers valid only until release, or until it reports true when the next one is read.
 	// New memory for each ledger costs as much as decompressing it.
 	mayReuseMemory func() bool
-	// isChecking makes a read of a whole ledger also check the parts of its block that only an excerpt uses.
+	// isChecking makes the reads of consecutive ledgers also check the parts of their blocks that no hash covers.
 	isChecking bool
+	// checkedBytes is then the end of the latest record in a plain block.
+	checkedBytes int
 	// isLocating makes such a read set located, which is nil for a plain block.
 	isLocating bool
 	located    []ledgerview.Transaction
@@ -57,6 +59,7 @@ func (d *ledgerDecoder) closeBlock() {
 		d.structured.Release()
 	}
 	d.open, d.plain, d.structured = extent{}, nil, nil
+	d.checkedBytes = 0
 }
 
 // getBuffer returns the memory for the next result.
@@ -128,6 +131,11 @@ func wrapBlockError(block extent, err error) error {
 
 // readLedger returns the ledger of row. Unless it needsTransactions, those may be nil.
 func (d *ledgerDecoder) readLedger(row *ledgerRow, sequence chain.Sequence, needsTransactions bool) (chain.Ledger, error) {
+	if d.isChecking && row.block != d.open {
+		if err := d.checkPlainEnd(); err != nil {
+			return chain.Ledger{}, err
+		}
+	}
 	if err := d.openBlock(row, row.getNeededBytes()); err != nil {
 		return chain.Ledger{}, err
 	}
@@ -138,7 +146,11 @@ func (d *ledgerDecoder) readLedger(row *ledgerRow, sequence chain.Sequence, need
 		} else if needsTransactions {
 			buffer = new([]byte)
 		}
-		return parseRecord(d.plain, row.position, sequence, buffer)
+		ledger, err := parseRecord(d.plain, row.position, sequence, buffer)
+		if err == nil && d.isChecking {
+			err = d.checkPlain(row, sequence)
+		}
+		return ledger, err
 	}
 	buffer := d.getBuffer()
 	records, err := d.structured.ReadLedger(sequence, buffer, d.usedCount != 1) // The first buffer starts a reuse of all.
@@ -151,6 +163,26 @@ func (d *ledgerDecoder) readLedger(row *ledgerRow, sequence chain.Sequence, need
 		return chain.Ledger{}, wrapBlockError(row.block, err)
 	}
 	return newLedger(sequence, &records)
+}
+
+// checkPlain requires that the records of a plain block fill it, so that a read decompresses only proven ledgers of
+// one checkpoint. The last block of a segment may have later ledgers; see CopyWithProvenance.
+func (d *ledgerDecoder) checkPlain(row *ledgerRow, sequence chain.Sequence) error {
+	if int(row.position) != d.checkedBytes {
+		return newCorruptionError("record of ledger %d is at offset %d of its block, expected %d", sequence, row.position, d.checkedBytes)
+	}
+	d.checkedBytes += measureRecord(d.plain[row.position:])
+	if sequence.IsCheckpoint() {
+		return d.checkPlainEnd()
+	}
+	return nil
+}
+
+func (d *ledgerDecoder) checkPlainEnd() error {
+	if d.checkedBytes != len(d.plain) {
+		return newCorruptionError("block at offset %d has %d bytes, but its records end at %d", d.open.offset, len(d.plain), d.checkedBytes)
+	}
+	return nil
 }
 
 func (d *ledgerDecoder) checkStructured(row *ledgerRow, sequence chain.Sequence, records *ledgercodec.Records) error {

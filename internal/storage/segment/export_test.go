@@ -1,6 +1,12 @@
 package segment
 
-import "testing"
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+)
 
 // Sizes that the corruption tests need.
 const (
@@ -41,4 +47,38 @@ func SetTargetStructuredBytes(t *testing.T, sizeBytes int) {
 	previous := targetStructuredBytes
 	targetStructuredBytes = sizeBytes
 	t.Cleanup(func() { targetStructuredBytes = previous })
+}
+
+// SetMaxUnprovenMetaBytes changes the limit until the end of a test that is not parallel.
+func SetMaxUnprovenMetaBytes(t *testing.T, limitBytes int) {
+	previous := maxUnprovenMetaBytes
+	maxUnprovenMetaBytes = limitBytes
+	t.Cleanup(func() { maxUnprovenMetaBytes = previous })
+}
+
+// MoveToPlainBlock returns the segment of r with ledgers in one plain block, which has leadingBytes and trailingBytes of zeros around them.
+func MoveToPlainBlock(r *Reader, ledgers []chain.Ledger, leadingBytes, trailingBytes int) ([]byte, error) {
+	table, tableError := r.readLedgerRows(r.footer.getRange())
+	fileRows, fileError := r.readFileRows()
+	data, dataError := r.readExtent(extent{sizeBytes: r.footer.DataEnd})
+	var rows []ledgerRow
+	for offset := 0; offset < len(table); offset += ledgerRowBytes {
+		rows = append(rows, parseLedgerRow(table[offset:]))
+	}
+	moved, plain := rows[ledgers[0].Sequence-r.footer.Identity.First:][:len(ledgers)], make([]byte, leadingBytes)
+	for index := range ledgers {
+		moved[index].position = uint32(len(plain))
+		plain = appendRecord(plain, &ledgers[index])
+	}
+	block, err := compressBlock(nil, append(plain, make([]byte, trailingBytes)...))
+	for index := range moved {
+		moved[index].block = extent{offset: r.footer.DataEnd, sizeBytes: int64(len(block))}
+	}
+	var file bytes.Buffer
+	pages, ending, receipt := newPageWriter(&file, r.footer.Identity.First), r.footer, &r.info.Receipt
+	_, _ = pages.Write(append(data, block...)) // Write errors are sticky.
+	ending.DataEnd, ending.TableOffset = pages.offset, pages.offset
+	fingerprints := writeTables(pages, rows, fileRows, receipt.Provenance)
+	tailError := writeTail(pages, ending, receipt.CheckpointDigests, receipt.Provenance, fingerprints)
+	return file.Bytes(), errors.Join(tableError, fileError, dataError, err, tailError)
 }
