@@ -67,9 +67,11 @@ func (m *machine) getLeader() Process {
 
 func (m *machine) tickGroup() {
 	g := m.group
+	m.forgetSilentLeader()
 	// An election must outlast its round trips, so raft's clock slows down on slow links.
 	// A leader's does not, because its heartbeats need not wait for their replies.
-	isDue := m.now.Sub(g.tickTime) > m.timeout/electionTicks-tickInterval/2
+	// It also stops for a voter that awaits its turn, so that its random timeout cannot split the votes of an earlier turn.
+	isDue := m.now.Sub(g.tickTime) > m.timeout/electionTicks-tickInterval/2 && g.campaignTime.IsZero()
 	if isLeader := g.BasicStatus().RaftState == raft.StateLeader; isDue || isLeader {
 		if isLeader {
 			m.excuseSlowVoters()
@@ -102,13 +104,27 @@ func (m *machine) excuseSlowVoters() {
 	}
 }
 
-// forgetLeader starts an election early if the disconnected peer was the leader. The voters stand one after another.
-func (m *machine) forgetLeader(p *peer) {
+// forgetSilentLeader treats a frozen or cut off leader like a killed one. With raft's random timeouts
+// alone, one election in twenty is split and takes another timeout. On slow links the turns would overlap.
+func (m *machine) forgetSilentLeader() {
 	g := m.group
-	leaderID := g.BasicStatus().Lead
-	if g.applied == nil || leaderID != p.header.Incarnation.RaftID {
+	p := m.peers[g.senders[g.leaderID].ProcessID]
+	if p == nil || p.isLive(m.now) || m.timeout > FailureTimeout {
 		return
 	}
+	// A voter whose random timeout came first has no leader, and still gets its turn.
+	if current := g.BasicStatus().Lead; current == g.leaderID || current == raft.None {
+		m.forgetLeader(g.leaderID)
+	}
+}
+
+// forgetLeader starts an election without raft's timeout. The voters stand one after another.
+func (m *machine) forgetLeader(leaderID uint64) {
+	g := m.group
+	if g.applied == nil {
+		return
+	}
+	g.leaderID = raft.None
 	_ = g.ForgetLeader()
 	others := slices.DeleteFunc(slices.Clone(g.applied.Voters), func(voter Node) bool { return voter.RaftID == leaderID })
 	if rank := indexNode(others, g.raftID); rank >= 0 {

@@ -212,7 +212,9 @@ func (m *machine) disconnect(now time.Time, processID uint64) {
 	p.relayID = 0
 	p.isDisconnected = true
 	if m.group != nil {
-		m.forgetLeader(p)
+		if leaderID := m.group.BasicStatus().Lead; leaderID == p.header.Incarnation.RaftID {
+			m.forgetLeader(leaderID)
+		}
 		m.reconcile()
 	}
 	m.flush()

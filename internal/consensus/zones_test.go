@@ -98,3 +98,18 @@ func TestMessagesThatWaitedOutAZoneFaultLeaveNoExtendedTimeout(t *testing.T) {
 		}
 	})
 }
+
+// Status needs one more FailureTimeout after the election, so a second round of it would break the bound of 5 s.
+func TestVotersReplaceASilentLeaderWithoutASplitVote(t *testing.T) {
+	runCluster(t, 6, 3, func(c *testCluster) {
+		c.assignZones("abcabc", "abc")
+		for range 30 {
+			lost := c.listZone(c.zones[c.getRaftLeader("c0")])
+			others := c.listOthers(lost...)
+			heal := c.network.Partition(lost, others)
+			c.waitForQuorum(FailureTimeout+3*protocol.HeartbeatInterval, others...)
+			heal()
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
