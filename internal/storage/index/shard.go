@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -48,8 +50,10 @@ func (s Slice) getBounds(kind keyKind) (start, end Entry) {
 	return getFirstEntry(s.Index), getFirstEntry(s.Index + 1)
 }
 
-// getDigest distinguishes the files of different slices.
-func (s Slice) getDigest() uint64 { return uint64(s.Index)<<32 | uint64(s.Count) }
+// getDigest distinguishes the files of different slices and nodes.
+func (s Slice) getDigest(nodeID string) uint64 {
+	return (uint64(s.Index)<<32 | uint64(s.Count)) ^ xxhash.Sum64String(nodeID)
+}
 
 // PageRequest selects the entries from Start up to, and without, End whose ledger is in Within.
 type PageRequest struct {
@@ -97,20 +101,22 @@ func (s *Snapshot) ReadPage(request *PageRequest) (*EntryPage, error) {
 // indexes, and simply lacks the ledgers of a damaged file. Its Index must not be modified otherwise.
 type Shard struct {
 	*Index
-	Slice Slice
+	Slice  Slice
+	digest uint64
 }
 
-// OpenShard opens the files of slice in options.Directory, and deletes the others. It ignores options.LoadRun.
-func OpenShard(options Options, slice Slice) (*Shard, error) {
+// OpenShard opens the files of slice and nodeID in options.Directory, and deletes the others. It ignores options.LoadRun.
+func OpenShard(options Options, slice Slice, nodeID string) (*Shard, error) {
+	digest := slice.getDigest(nodeID)
 	options.LoadRun = nil
-	options.adoptsSegment = func(id SegmentID) bool { return id.Digest == slice.getDigest() }
+	options.adoptsSegment = func(id SegmentID) bool { return id.Digest == digest }
 	opened, err := Open(options, nil)
-	return &Shard{opened, slice}, err
+	return &Shard{opened, slice, digest}, err
 }
 
 // AddLedgers copies the entries of a range of ledgers into a file. fetchPages returns pages of stores that together cover the range.
 func (s *Shard) AddLedgers(within chain.Range, fetchPages func(*PageRequest) ([]*EntryPage, error)) error {
-	id := SegmentID{Range: within, Digest: s.Slice.getDigest()}
+	id := SegmentID{Range: within, Digest: s.digest}
 	s.mutex.Lock()
 	number := s.nextFileNumber
 	s.nextFileNumber++

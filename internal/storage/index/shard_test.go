@@ -13,7 +13,7 @@ import (
 )
 
 func openTestShard(t *testing.T, fileSystem vfs.FS, slice Slice) *Shard {
-	shard, err := OpenShard(Options{FS: fileSystem, Directory: "/shard", Logger: slog.New(slog.DiscardHandler)}, slice)
+	shard, err := OpenShard(Options{FS: fileSystem, Directory: "/shard", Logger: slog.New(slog.DiscardHandler)}, slice, "node")
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = shard.Close() })
 	return shard
@@ -121,5 +121,18 @@ func TestShardKeepsOnlyWholeFilesOfItsSlice(t *testing.T) {
 	requireLast("with another slice", 0)
 	if names, err := fileSystem.List("/shard"); err != nil || len(names) > 0 {
 		t.Errorf("expected no files, actual %v, error %v", names, err)
+	}
+}
+
+// No segment vouches for the entries of a shard, so those of another chain would make transactions "not found".
+func TestShardOfAnotherNodeIsDeleted(t *testing.T) {
+	fileSystem, slice, ledgers := memfs.New(), Slice{Index: 1, Count: 2}, chain.Range{First: 1, Last: 63}
+	shard := openTestShard(t, fileSystem, slice)
+	requireNoError(t, errors.Join(shard.AddLedgers(ledgers, newPageSource(t, map[chain.Range][]Entry{ledgers: nil})), shard.Close()))
+	other, err := OpenShard(Options{FS: fileSystem, Directory: "/shard"}, slice, "other node")
+	requireNoError(t, err)
+	defer other.Close()
+	if names, err := fileSystem.List("/shard"); other.getLastContiguous() != 0 || len(names) > 0 || err != nil {
+		t.Fatalf("expected an empty shard, actual ledgers up to %d in %v, error %v", other.getLastContiguous(), names, err)
 	}
 }

@@ -84,7 +84,7 @@ func (r *Reader) openShard(logger *slog.Logger) error {
 	r.closeShard()
 	r.openedSlice = nil
 	if names, _ := r.options.FS.List(directory); slice.Count > 0 || len(names) > 0 { // The directory need not exist.
-		shard, err := index.OpenShard(index.Options{FS: r.options.FS, Directory: directory, Logger: logger}, slice)
+		shard, err := index.OpenShard(index.Options{FS: r.options.FS, Directory: directory, Logger: logger}, slice, r.getNodeID())
 		if err != nil {
 			return err
 		}
