@@ -26,6 +26,9 @@ var simulatedDrawers = map[string]func(*drawer){
 	"lag":          (*drawer).drawLagFault,
 	"availability": (*drawer).drawBoundedFaults,
 	"foreign-disk": (*drawer).drawForeignDisk,
+	"shards":       (*drawer).drawShardFaults,
+	"zone-series":  (*drawer).drawZoneSeries,
+	"zone-absence": (*drawer).drawZoneAbsence,
 }
 
 // ListSimulatedKinds returns the kinds that DrawSimulatedScenario accepts.

@@ -178,6 +178,27 @@ func (c client) getAccountHistory(ctx context.Context, sample transactionSample)
 	return c.getHistoryPage(ctx, fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&to=%[2]d&limit=%d", sample.source, sample.ledger, limit), sample, sample.ledger, limit)
 }
 
+// getLaterHistory lists the first transactions of an account from the ledger of samples[0] to last, which is synced. Unlike a
+// search of one ledger, it needs several stores or an index shard. The page must skip none of samples, which have that source.
+func (c client) getLaterHistory(ctx context.Context, samples []transactionSample, last chain.Sequence) *Operation {
+	const limit = 10
+	path := fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&to=%d&limit=%d", samples[0].source, samples[0].ledger, last, limit)
+	operation := c.getHistoryPage(ctx, path, samples[0], last, limit)
+	if operation.Outcome != OutcomeOK {
+		return operation
+	}
+	if len(operation.Claims) == limit { // The page may end within its last ledger.
+		last = operation.Claims[limit-1].Ledger - 1
+	}
+	for _, sample := range samples {
+		isListed := slices.ContainsFunc(operation.Claims, func(claim Claim) bool { return claim.Key == sample.hash.String() })
+		if sample.ledger <= last && !isListed {
+			operation.setDefect(ViolationGap, "transaction %s of ledger %d is not listed", sample.hash, sample.ledger)
+		}
+	}
+	return operation
+}
+
 // getHistoryPage requests path, which lists up to limit transactions of sample's source account from its ledger to last.
 func (c client) getHistoryPage(ctx context.Context, path string, sample transactionSample, last chain.Sequence, limit int) *Operation {
 	var reply struct {

@@ -119,6 +119,17 @@ func (w *Workload) drawTransaction(watermark chain.Sequence) transactionSample {
 	return w.transactions[min(max(index-w.random.IntN(2), 0), len(w.transactions)-1)]
 }
 
+// listLaterSamples returns first, and the samples of its source in later ledgers.
+func (w *Workload) listLaterSamples(first transactionSample) []transactionSample {
+	samples := []transactionSample{first}
+	for _, sample := range w.transactions {
+		if sample.ledger > first.ledger && sample.source == first.source {
+			samples = append(samples, sample)
+		}
+	}
+	return samples
+}
+
 // request performs one operation.
 type request func(client, context.Context) *Operation
 
@@ -149,6 +160,11 @@ func (w *Workload) drawRequest(watermark chain.Sequence) request {
 		callGetTransaction := func(c client, ctx context.Context) *Operation { return c.callGetTransaction(ctx, sample) }
 		requests = append(requests, getTransaction, getTransaction, getTransaction,
 			func(c client, ctx context.Context) *Operation { return c.getAccountHistory(ctx, sample) })
+		if sample.ledger < watermark {
+			requests = append(requests, func(c client, ctx context.Context) *Operation {
+				return c.getLaterHistory(ctx, w.listLaterSamples(sample), watermark)
+			})
+		}
 		if w.hasMeta {
 			requests = append(requests, callGetTransaction, callGetTransaction,
 				func(c client, ctx context.Context) *Operation { return c.callGetTransactions(ctx, sample.ledger, 20) })

@@ -38,7 +38,10 @@ func selectFiles(fault *plannedFault, process *Process, status *protocol.Status)
 		return slices.DeleteFunc([]string{path}, func(path string) bool { return isFileAbsent(process.GetFS(), path) })
 	}
 	paths := listFiles(process.GetFS(), filepath.Join(process.Directory, "index"), ".run")
-	if fault.File == scenario.FileSegment {
+	switch fault.File {
+	case scenario.FileShard:
+		paths = listFiles(process.GetFS(), filepath.Join(process.Directory, "index-shard"), ".run")
+	case scenario.FileSegment:
 		paths = listFullSegments(process, status, protocol.RangeStitched)
 	}
 	if len(paths) == 0 {
@@ -82,12 +85,13 @@ func (f *plannedFault) damageFiles(target *Process, status *protocol.Status) err
 		files = existingFiles{}
 	}
 	regionBytes := int64(math.MaxInt64)
-	if f.IsStoreCacheFault() { // A lookup reads only a few records.
+	if f.IsStoreCacheFault() || f.File == scenario.FileShard { // A lookup reads only a few records.
 		regionBytes = sectorBytes
 	}
 	for index, path := range selectFiles(f, target, status) {
 		switch err := damageFile(files, f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
 		case err == nil && f.IsStateFileFault(): // A member restores it at its start, before it can report to a leader.
+		case err == nil && f.File == scenario.FileShard: // A store copies it again, and only logs the damage.
 		case err == nil:
 			if f.File != scenario.FileCache || f.IsStoreCacheFault() && !slices.Contains(f.unblamedNames, target.Name) {
 				f.unblamedNames = append(f.unblamedNames, target.Name)

@@ -186,6 +186,7 @@ const (
 const (
 	FileSegment  = "segment"  // a stitched segment of a store
 	FileIndex    = "index"    // a merged index file of a store
+	FileShard    = "shard"    // a file of a store's index shard
 	FileCache    = "cache"    // every bucket file of the workers, or of a store
 	FileIdentity = "identity" // of a store or coordinator
 	FileRecord   = "record"   // of a store or coordinator

@@ -191,7 +191,7 @@ func (f *ProcessFault) validateRole(v *validator, prefix string) {
 func (f *ProcessFault) validateFile(v *validator, prefix string) {
 	switch {
 	case f.isFileAction() && f.Role == RoleStore:
-		checkChoice(v, prefix+"file", f.File, FileSegment, FileIndex, FileCache, FileIdentity, FileRecord)
+		checkChoice(v, prefix+"file", f.File, FileSegment, FileIndex, FileShard, FileCache, FileIdentity, FileRecord)
 	case f.isFileAction() && f.Role == RoleCoordinator:
 		checkChoice(v, prefix+"file", f.File, FileIdentity, FileRecord)
 	case f.isFileAction():
