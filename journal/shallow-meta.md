@@ -53,6 +53,9 @@ The goal of 45 µs is missed. The profile is flat:
 A worker had 64 requests in flight to a lake, which is 1,280 ledgers a second at 50 ms. It now has 256. One worker synced 30,015 nearly empty ledgers in 7.2 to 7.7 s, of which it computed for 5.5 to 6.5;
 ad0d03ff took 25.5 to 25.8 s. Without latency it took 6.6 s. A first run took 16 s, while tests shared its cores.
 
+The higher limit broke the choice between lakes. A fast one answered each request later under the load, so it no longer looked four times faster than a slow one with four connections, which then kept whole checkpoints:
+a sync took 14 to 25 s in three runs. The comparison now counts the round trips of a checkpoint, and it took 6 to 9 s in seven.
+
 Contract fees made the estimate of a checkpoint's size hundreds of times too large, which left one checkpoint in flight. The estimate is now scaled by the error of the last one. That was not timed by itself.
 
 Building the meta of an empty ledger from its header would need no request. It was not built: evictions would each cost a failed attempt and a serial request, and the public network has no empty ledgers from protocol 20.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (
@@ -125,8 +126,9 @@ func (f *fetch) drawExploratoryMirror(now time.Time) *mirror {
 	return m
 }
 
-// FindFasterObjectMirror returns a mirror that includes accepts, and that is measured to serve an object much sooner than current.
-// Without one it returns current. Unlike the other functions of this file, it takes Pool.mutex.
+// FindFasterObjectMirror returns a mirror that includes accepts, and that is measured to serve the objects of a checkpoint
+// much sooner than current. Without one it returns current.
+// Unlike the other functions of this file, it takes Pool.mutex.
 func (p *Pool) FindFasterObjectMirror(current string, includes func(mirrorURL string) bool) string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -135,10 +137,14 @@ func (p *Pool) FindFasterObjectMirror(current string, includes func(mirrorURL st
 		return current
 	}
 	sizeBytes := p.typicalBytes[categoryObject]
-	best, bestSeconds := current, p.mirrors[index].estimateSeconds(sizeBytes, now)/raceFactor-baseCostSeconds
+	// A busy mirror answers each request later, but one with few connections needs several round trips.
+	estimateSeconds := func(m *mirror) float64 {
+		return m.estimateSeconds(sizeBytes, now) * max(1, chain.CheckpointLedgers/float64(m.maxConcurrency))
+	}
+	best, bestSeconds := current, estimateSeconds(p.mirrors[index])/raceFactor-baseCostSeconds
 	for _, m := range p.mirrors {
 		isHealthy := m.stats.FilesVerified > 0 && !m.isDemoted(categoryObject) && !m.breaker.IsOpen(now)
-		if seconds := m.estimateSeconds(sizeBytes, now); isHealthy && seconds < bestSeconds && includes(m.name) {
+		if seconds := estimateSeconds(m); isHealthy && seconds < bestSeconds && includes(m.name) {
 			best, bestSeconds = m.name, seconds
 		}
 	}
