@@ -44,7 +44,16 @@ All with real processes and a chain of 2M transactions, on a machine with a load
 | Cut off | 122.9, 118.9 | 2.9, 2.9 s | 23.5, 23.5 s |
 
 Losing a third of the workers halfway alone costs 1.25 times. Three full disks of 330 MB were synced 12 s after one large store was added (measured once).
-For the changes of size below, each store had its own network namespace and a link of 80 Mbit/s each way. The rate is the bytes that had to move, over those that the links of the smaller set of stores could carry meanwhile.
+For the changes of size below, each store had its own network namespace and a link that `tc` limited each way. The rate is the bytes that had to move, over those that the links of the smaller set of stores could carry meanwhile.
+
+| Build and link | 4 to 12 stores | 16 to 6 stores |
+|---|---|---|
+| Segment format 2, 2.5 GB, 80 Mbit/s, one run | 82% | 73% |
+| Format 3 and index shards, 1.4 GB, 48 Mbit/s, two runs | 62%, 68% | 64%, 63% |
+
+The second row misses the goal of 70%. The busiest links were about 90% used, so the loss is bytes that need not have moved, and uneven shares. Going to 12 stores made 1,582 copies where about 1,040
+suffice: each `store add` is its own plan, and a dissolved group sends segments between the old stores too. The index shards use the same links. Going to 6, one store received 208 MB and the others 138 to 155,
+since the load ignores bucket objects, which are a larger part in format 3. Not tried: holding moves until the members are stable, and sizes from the stores instead of the estimate.
 
 ## What it costs
 
@@ -66,7 +75,7 @@ A slow store also slows the partner that it does not share with another group. A
 - **The committed voters tell whether a zone may be lost.** The campaign hit a second zone when status allowed it, and lost the quorum in 3 of about 100 runs: once during a joint configuration, and twice
   while a listed voter was the process that had just been restarted. Remembering the previous voters fixed only the first. Status now says no for 3 s after any member connects or disconnects.
 - **A thawed zone is as good as new.** Messages that had waited for it counted as a round trip of 8 s, and two followers exchange no later ones, so their next election was up to eight times slower.
-  Freezing the zones of 12 real stores in turn, 3 s after each thaw, failed queries for 7.2 s. The campaign had not shown it.
+  Freezing the zones of 12 real stores in turn, 3 s after each thaw, failed queries for 7.2 s. The campaign had not shown it. With the fix it is 3.5 s.
 - **The groups can be committed at once.** That commit delayed the removal of a drained store behind it. They are committed after 3 s without a change.
 
 ## Voters and absent stores
