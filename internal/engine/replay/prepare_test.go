@@ -28,7 +28,7 @@ func TestPreparedInputLeavesOnlyOtherSignersToVerify(t *testing.T) {
 	opened := must(replayEngine.Open(t.Context(), nil))
 	defer opened.Close()
 	verifier := new(countingVerifier)
-	checkEqual(t, "ledgers", c.ledgers, must(opened.(*session).replayLedgers(t.Context(), input, verifier)))
+	checkEqual(t, "ledgers", c.ledgers, must(opened.(*session).replayLedgers(t.Context(), input, verifier)).Ledgers)
 	checkEqual(t, "signatures verified by the session", 1, verifier.callCount)
 }
 

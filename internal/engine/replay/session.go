@@ -106,7 +106,7 @@ func (s *session) AdvanceGroup(ctx context.Context, inputs [][]chain.Ledger, hor
 func (s *session) replayInputs(ctx context.Context, inputs [][]chain.Ledger, verifier signature.Verifier) (batches []chain.Batch, err error) {
 	for _, input := range inputs {
 		var batch chain.Batch
-		if batch.Ledgers, err = s.replayLedgers(ctx, input, verifier); err == nil {
+		if batch, err = s.replayLedgers(ctx, input, verifier); err == nil {
 			if batch.Snapshot, err = s.closer.getSnapshot(); err != nil {
 				batch.Ledgers = batch.Ledgers[:len(batch.Ledgers)-1]
 			}
@@ -122,19 +122,28 @@ func (s *session) replayInputs(ctx context.Context, inputs [][]chain.Ledger, ver
 }
 
 // replayLedgers returns the ledgers that were closed with their anchored hash before any error.
-func (s *session) replayLedgers(ctx context.Context, input []chain.Ledger, verifier signature.Verifier) ([]chain.Ledger, error) {
-	ledgers := make([]chain.Ledger, 0, len(input))
+func (s *session) replayLedgers(ctx context.Context, input []chain.Ledger, verifier signature.Verifier) (chain.Batch, error) {
+	batch := chain.Batch{Ledgers: make([]chain.Ledger, 0, len(input)), Traces: make([]chain.Trace, 0, len(input))}
 	for index := range input {
 		if err := ctx.Err(); err != nil {
-			return ledgers, err
+			return batch, err
 		}
 		ledger, err := s.replayLedger(&input[index], skipVerified(verifier, &input[index]), nil)
 		if err != nil {
-			return ledgers, err
+			return batch, err
 		}
-		ledgers = append(ledgers, ledger)
+		batch.Ledgers, batch.Traces = append(batch.Ledgers, ledger), append(batch.Traces, s.buildTrace(&ledger))
 	}
-	return ledgers, nil
+	return batch, nil
+}
+
+// buildTrace describes the ledger that replayLedger has just closed. Its meta and its bucket both come from the undo log of the state.
+func (s *session) buildTrace(closed *chain.Ledger) chain.Trace {
+	trace := chain.Trace{Meta: closed.Meta, ApplyIndexes: make([]int32, countEnvelopes(closed.Transactions)), HasAllChanges: true}
+	for index, tx := range s.parsed[:len(trace.ApplyIndexes)] {
+		trace.ApplyIndexes[tx.SetIndex] = int32(index)
+	}
+	return trace
 }
 
 // replayLedger also returns the computed ledger if its hash diverges.
@@ -190,6 +199,7 @@ func (s *session) parseTransactions(record []byte, expectedSetHash *chain.Hash) 
 		if err := s.parsed[count].Parse(&s.networkID, envelopes); err != nil {
 			return nil, fmt.Errorf("parse transaction %d: %w", count, err)
 		}
+		s.parsed[count].SetIndex = count
 		envelopes = envelopes[len(s.parsed[count].Envelope):]
 	}
 	if count != expectedCount || count == 0 && record != nil {

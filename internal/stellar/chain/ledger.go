@@ -70,4 +70,29 @@ type Batch struct {
 	Ledgers []Ledger
 	// Snapshot is set exactly when the last ledger is a checkpoint ledger.
 	Snapshot *Snapshot
+	// Traces has an element for each of the leading Ledgers, and is optional. It only saves the segment writer work.
+	Traces []Trace
+}
+
+// Trace is what an engine has computed while it closed a ledger, and the segment writer would otherwise compute again.
+type Trace struct {
+	// Meta is the slice that the trace describes.
+	Meta []byte
+	// ApplyIndexes has the index in apply order of each envelope of the set. The engine has
+	// checked that the result there has the envelope's hash and, if it has an inner hash, that too.
+	ApplyIndexes []int32
+	// HasAllChanges means that the ledger's fresh bucket is exactly the net changes of Meta.
+	HasAllChanges bool
+}
+
+// GetTrace returns the trace of Ledgers[index]. It is zero if there is none, or if the ledger's meta was replaced since.
+func (b *Batch) GetTrace(index int) Trace {
+	if index >= len(b.Traces) {
+		return Trace{}
+	}
+	trace, meta := b.Traces[index], b.Ledgers[index].Meta
+	if len(meta) == 0 || len(meta) != len(trace.Meta) || &meta[0] != &trace.Meta[0] {
+		return Trace{}
+	}
+	return trace
 }

@@ -27,7 +27,7 @@ func generateLedgers(t testing.TB, transactionsPerLedger float64) (chain.Hash, [
 
 func encodeBlock(t testing.TB, networkID chain.Hash, ledgers []chain.Ledger) []byte {
 	t.Helper()
-	content, err := ledgercodec.AppendBlock(nil, networkID, ledgers)
+	content, err := ledgercodec.AppendBlock(nil, networkID, ledgers, nil)
 	requireNoError(t, err)
 	return content
 }
@@ -193,11 +193,11 @@ func TestLedgersThatWouldNotRoundTripAreRefused(t *testing.T) {
 	} {
 		changed := slices.Clone(ledgers[:2])
 		change(&changed[1])
-		if _, err := ledgercodec.AppendBlock(nil, networkID, changed); !errors.Is(err, ledgercodec.ErrUnsupported) {
+		if _, err := ledgercodec.AppendBlock(nil, networkID, changed, nil); !errors.Is(err, ledgercodec.ErrUnsupported) {
 			t.Errorf("%s: expected ErrUnsupported, actual %v", name, err)
 		}
 	}
-	if _, err := ledgercodec.AppendBlock(nil, chain.Hash{1}, ledgers); !errors.Is(err, ledgercodec.ErrUnsupported) {
+	if _, err := ledgercodec.AppendBlock(nil, chain.Hash{1}, ledgers, nil); !errors.Is(err, ledgercodec.ErrUnsupported) {
 		t.Errorf("another network: expected ErrUnsupported, actual %v", err)
 	}
 }
@@ -267,7 +267,7 @@ func FuzzEncoder(f *testing.F) {
 		for ; len(patches) >= 6; patches = patches[6:] {
 			copy(ledger.Meta[len(ledger.Meta)-4-(int(patches[0])<<8|int(patches[1]))*4%len(ledger.Meta):], patches[2:6])
 		}
-		content, err := ledgercodec.AppendBlock(nil, networkID, changed)
+		content, err := ledgercodec.AppendBlock(nil, networkID, changed, nil)
 		for index := 0; err == nil && index < len(changed); index++ {
 			if !readUntrusted(t, content, &changed[index]) {
 				t.Fatalf("ledger %d does not round-trip", changed[index].Sequence)

@@ -34,7 +34,7 @@ type encoder struct {
 
 	// These belong to the open ledger.
 	rows         []byte
-	hashIndexes  map[chain.Hash]int32 // 1 plus the index in apply order
+	hashIndexes  map[chain.Hash]int32 // the index in apply order
 	applyIndexes []int32              // by the index in the set
 	setIndexes   []int32              // 1 plus the index in the set, in apply order
 
@@ -44,7 +44,8 @@ type encoder struct {
 var encoderPool = sync.Pool{New: func() any { return &encoder{hashIndexes: map[chain.Hash]int32{}} }}
 
 // AppendBlock appends the block of consecutive ledgers to output. Its only error matches ErrUnsupported.
-func AppendBlock(output []byte, networkID chain.Hash, ledgers []chain.Ledger) ([]byte, error) {
+// applyIndexes has chain.Trace.ApplyIndexes, or nil, for each of the leading ledgers. It saves hashing, and does not affect the block.
+func AppendBlock(output []byte, networkID chain.Hash, ledgers []chain.Ledger, applyIndexes [][]int32) ([]byte, error) {
 	if len(ledgers) == 0 || len(ledgers) > MaxLedgerCount {
 		return output, fmt.Errorf("%w: their number is %d, expected 1 to %d", ErrUnsupported, len(ledgers), MaxLedgerCount)
 	}
@@ -52,7 +53,11 @@ func AppendBlock(output []byte, networkID chain.Hash, ledgers []chain.Ledger) ([
 	defer e.release()
 	e.reset(networkID, ledgers)
 	for index := range ledgers {
-		if err := e.addLedger(&ledgers[index], ledgers[0].Sequence+chain.Sequence(index)); err != nil {
+		var known []int32
+		if index < len(applyIndexes) {
+			known = applyIndexes[index]
+		}
+		if err := e.addLedger(&ledgers[index], ledgers[0].Sequence+chain.Sequence(index), known); err != nil {
 			return output, fmt.Errorf("%w: ledger %d: %w", ErrUnsupported, ledgers[index].Sequence, err)
 		}
 	}
@@ -92,7 +97,7 @@ func (e *encoder) release() {
 	encoderPool.Put(e)
 }
 
-func (e *encoder) addLedger(ledger *chain.Ledger, sequence chain.Sequence) error {
+func (e *encoder) addLedger(ledger *chain.Ledger, sequence chain.Sequence, applyIndexes []int32) error {
 	l := &e.layout
 	if len(ledger.Meta) > MaxMetaBytes || len(ledger.Meta)%wordBytes != 0 {
 		return fmt.Errorf("its meta has %d bytes", len(ledger.Meta))
@@ -107,7 +112,7 @@ func (e *encoder) addLedger(ledger *chain.Ledger, sequence chain.Sequence) error
 	if ledger.Sequence != sequence || !l.hasRecords(ledger) {
 		return errors.New("its records do not follow from its meta")
 	}
-	if err := e.matchEnvelopes(); err != nil {
+	if err := e.matchEnvelopes(applyIndexes); err != nil {
 		return err
 	}
 	e.planner.meta, e.patcher.ledger, e.patcher.closeTime, e.rows = ledger.Meta, uint32(sequence), uint32(header.CloseTime), e.rows[:0]
@@ -195,25 +200,43 @@ func (l *layout) getHash(transaction *processingLayout) []byte {
 	return l.meta[transaction.result.extent.start-hashBytes:][:hashBytes]
 }
 
-// matchEnvelopes pairs the envelopes with the results by hash, and checks each inner hash.
-func (e *encoder) matchEnvelopes() error {
+// matchEnvelopes pairs the envelopes with the results. applyIndexes is nil if the engine has not done that.
+func (e *encoder) matchEnvelopes(applyIndexes []int32) error {
 	l := &e.layout
 	if len(l.envelopes) != len(l.transactions) {
 		return fmt.Errorf("it has %d envelopes and %d results", len(l.envelopes), len(l.transactions))
 	}
+	if e.applyIndexes = append(e.applyIndexes[:0], applyIndexes...); len(applyIndexes) != len(l.envelopes) {
+		if err := e.computeApplyIndexes(); err != nil {
+			return err
+		}
+	}
+	e.setIndexes = append(e.setIndexes[:0], make([]int32, len(l.transactions))...)
+	for setIndex, index := range e.applyIndexes {
+		if uint(index) >= uint(len(e.setIndexes)) || e.setIndexes[index] != 0 {
+			return fmt.Errorf("envelope %d has no result of its own", setIndex)
+		}
+		e.setIndexes[index] = int32(setIndex + 1)
+	}
+	return nil
+}
+
+// computeApplyIndexes finds the result of each envelope by hash, and checks each inner hash.
+func (e *encoder) computeApplyIndexes() error {
+	l := &e.layout
 	clear(e.hashIndexes)
 	for index := range l.transactions {
-		e.hashIndexes[chain.Hash(l.getHash(&l.transactions[index]))] = int32(index + 1)
+		e.hashIndexes[chain.Hash(l.getHash(&l.transactions[index]))] = int32(index)
 	}
-	e.applyIndexes, e.setIndexes = e.applyIndexes[:0], append(e.setIndexes[:0], make([]int32, len(l.transactions))...)
+	e.applyIndexes = e.applyIndexes[:0]
 	for setIndex := range l.envelopes {
 		envelope := &l.envelopes[setIndex]
 		hash := e.hasher.computeHash(&e.networkID, l.meta[envelope.extent.start:envelope.signedEnd])
-		index := e.hashIndexes[hash] - 1
-		if index < 0 || e.setIndexes[index] != 0 {
-			return fmt.Errorf("envelope %s has no result of its own", hash)
+		index, isFound := e.hashIndexes[hash]
+		if !isFound {
+			return fmt.Errorf("envelope %s has no result", hash)
 		}
-		e.applyIndexes, e.setIndexes[index] = append(e.applyIndexes, index), int32(setIndex+1)
+		e.applyIndexes = append(e.applyIndexes, index)
 		stored := l.getInnerHash(&l.transactions[index])
 		if stored == nil {
 			continue

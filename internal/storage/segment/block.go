@@ -62,10 +62,10 @@ func (c *blockCutter) addLedger(ledger *chain.Ledger) (isComplete bool) {
 }
 
 // writeBlock writes ledgers as one block, and sets position in their rows. What package ledgercodec does not support is stored plainly.
-func writeBlock(output io.Writer, networkID chain.Hash, ledgers []chain.Ledger, rows []ledgerRow) (err error) {
+func writeBlock(output io.Writer, networkID chain.Hash, ledgers []chain.Ledger, applyIndexes [][]int32, rows []ledgerRow) (err error) {
 	encoder := encoderPool.Get().(*blockEncoder)
 	defer encoderPool.Put(encoder)
-	if encoder.compressed, err = ledgercodec.AppendBlock(encoder.compressed[:0], networkID, ledgers); err != nil {
+	if encoder.compressed, err = ledgercodec.AppendBlock(encoder.compressed[:0], networkID, ledgers, applyIndexes); err != nil {
 		return encoder.writePlainBlock(output, ledgers, rows)
 	}
 	block, err := ledgercodec.OpenBlock(encoder.compressed, nil)

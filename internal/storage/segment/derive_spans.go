@@ -53,10 +53,16 @@ func (r *Reader) completeLedgerBucket(row *fileRow, content []byte) ([]byte, err
 }
 
 // writeDerived makes row one of kindLedgerBucket and writes its patch, if any. It does nothing unless the spans
-// give the content of bucket, a bucket of state, so no defect of the meta can lose it.
+// are exact or give the content of bucket, a bucket of state, so no defect of outside meta can lose it.
 func (t *spanTracker) writeDerived(output io.Writer, row *fileRow, bucket chain.Bucket, state *archive.State) (isDerived bool, _ error) {
 	source := t.findSpan(state, row.hash)
-	if source.getContent == nil || bucket.SizeBytes() > maxDeferredBytes {
+	switch {
+	case bucket.SizeBytes() > maxDeferredBytes:
+		return false, nil
+	case source.isExact:
+		row.setLedgers(source.ledgers, bucket.SizeBytes())
+		return true, nil
+	case source.getContent == nil:
 		return false, nil
 	}
 	content, err := source.getContent()

@@ -19,14 +19,27 @@ var spanEnds = [...]chain.Sequence{11, 43, 51, 59, 61, 63}
 // span is the bucket of the net changes of consecutive ledgers. The zero value is a span that is not known.
 type span struct {
 	ledgers chain.Range
-	// getContent is safe for concurrent use.
+	// getContent is safe for concurrent use. It is nil if isExact.
 	getContent func() ([]byte, error)
+	// isExact means that the engine has built the span's bucket from the changes in the meta, so that netting them again gives that bucket.
+	isExact bool
 }
 
 // spanTracker derives the small buckets of checkpoints from the consecutive ledgers of one segment.
 type spanTracker struct {
 	open              *changeNetter // of the unfinished span, or nil before its first derivable ledger
+	exactCount        int           // the ledgers of the unfinished span that addExactLedger has not netted
 	current, previous [len(spanEnds)]span
+}
+
+// addExactLedger is addLedger for a derivable ledger whose fresh bucket is the net changes of its meta, and is merged without shadows.
+// A span that has such ledgers before others stays unknown.
+func (t *spanTracker) addExactLedger(ledger *chain.Ledger, indexer *index.Builder) error {
+	isNetted := t.open != nil
+	if !isNetted {
+		t.exactCount++
+	}
+	return t.addLedger(ledger, isNetted, indexer)
 }
 
 // addLedger adds the next ledger to t and, unless that is nil, to indexer; both share one pass
@@ -48,7 +61,7 @@ func (t *spanTracker) addLedger(ledger *chain.Ledger, isDerivable bool, indexer 
 	case indexer != nil:
 		err = indexer.AddLedger(ledger)
 	}
-	if spanIndex := slices.Index(spanEnds[:], offset); spanIndex >= 0 && t.open != nil {
+	if spanIndex := slices.Index(spanEnds[:], offset); spanIndex >= 0 {
 		t.finishSpan(spanIndex, ledger.Sequence)
 	}
 	return err
@@ -60,12 +73,16 @@ func (t *spanTracker) finishSpan(spanIndex int, last chain.Sequence) {
 	if spanIndex > 0 {
 		ledgerCount -= spanEnds[spanIndex-1] + 1
 	}
+	ledgers := chain.Range{First: last - ledgerCount + 1, Last: last}
+	if t.exactCount == int(ledgerCount) {
+		t.current[spanIndex] = span{ledgers: ledgers, isExact: true}
+	}
+	if t.exactCount = 0; t.open == nil {
+		return
+	}
 	if t.open.ledgerCount == int(ledgerCount) {
 		content, err := t.open.encodeBucket() // The error is kept for the caller that needs the content.
-		t.current[spanIndex] = span{
-			ledgers:    chain.Range{First: last - ledgerCount + 1, Last: last},
-			getContent: func() ([]byte, error) { return content, err },
-		}
+		t.current[spanIndex] = span{ledgers: ledgers, getContent: func() ([]byte, error) { return content, err }}
 	}
 	t.open.release()
 	t.open = nil
@@ -89,12 +106,16 @@ func (t *spanTracker) findSpan(state *archive.State, hash chain.Hash) span {
 }
 
 func mergeSpans(parts []span) span {
+	ledgers := chain.Range{First: parts[0].ledgers.First, Last: parts[len(parts)-1].ledgers.Last}
+	if !slices.ContainsFunc(parts, func(part span) bool { return !part.isExact }) {
+		return span{ledgers: ledgers, isExact: true}
+	}
 	for _, part := range parts {
 		if part.getContent == nil {
 			return span{}
 		}
 	}
-	return span{ledgers: chain.Range{First: parts[0].ledgers.First, Last: parts[len(parts)-1].ledgers.Last}, getContent: func() ([]byte, error) {
+	return span{ledgers: ledgers, getContent: func() ([]byte, error) {
 		inputs, sizeBytes := make([]io.Reader, len(parts)), 0
 		for i, part := range parts {
 			content, err := part.getContent()

@@ -80,7 +80,7 @@ func (t *transcoder) addLedger(ledger *chain.Ledger, summary Summary) error {
 
 func (t *transcoder) finishBlock() error {
 	rows := t.ledgerRows[len(t.ledgerRows)-len(t.ledgers):]
-	err := runTasks(t.pages, []task{newBlockTask(t.source.info.NetworkID, t.ledgers, rows)}, 1)
+	err := runTasks(t.pages, []task{newBlockTask(t.source.info.NetworkID, t.ledgers, nil, rows)}, 1)
 	clear(t.ledgers)
 	t.ledgers, t.block = t.ledgers[:0], blockCutter{}
 	return err

@@ -69,6 +69,8 @@ type Writer struct {
 	checkpoint []chain.Ledger // the open checkpoint, from its first ledger
 	// The ledgers of the open block are the last of checkpoint, and are not written yet.
 	block blockCutter
+	// applyIndexes has Trace.ApplyIndexes, or nil, for each ledger of the open block.
+	applyIndexes [][]int32
 
 	runningDigest chain.Hash
 	ledgerRows    []ledgerRow
@@ -146,11 +148,11 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 	// Tasks hold slices of both, so neither may be reallocated below.
 	w.ledgerRows, w.checkpoint = slices.Grow(w.ledgerRows, len(ledgers)), slices.Grow(w.checkpoint, len(ledgers))
 	rows := w.ledgerRows[len(w.ledgerRows):][:len(ledgers)]
-	isDerivable := make([]bool, len(ledgers))
+	derivations := make([]derivation, len(ledgers))
 	tasks := []task{
 		{write: func(io.Writer) error {
 			defer w.scanning.Done()
-			return w.scanBatch(batch, isDerivable)
+			return w.scanBatch(batch, derivations)
 		}},
 		{write: func(io.Writer) error {
 			for i := range ledgers {
@@ -165,7 +167,7 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 			tasks = append(tasks, w.finishBlock())
 		}
 		var err error
-		if isDerivable[i], err = w.addLedger(&ledgers[i]); err != nil {
+		if derivations[i], err = w.addLedger(&ledgers[i], batch.GetTrace(i)); err != nil {
 			return err
 		}
 		if w.block.addLedger(&ledgers[i]) {
@@ -190,15 +192,23 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 	return err
 }
 
-// addLedger also reports whether buckets may be derived from the meta of ledger.
-func (w *Writer) addLedger(ledger *chain.Ledger) (isDerivable bool, err error) {
+// derivation is whether buckets may be derived from the meta of a ledger.
+type derivation uint8
+
+const (
+	derivationNone   derivation = iota
+	derivationNetted            // if the net changes of the meta give them, or with a patch
+	derivationExact             // without a check
+)
+
+func (w *Writer) addLedger(ledger *chain.Ledger, trace chain.Trace) (derivation, error) {
 	if ledger.Sequence != w.footer.Last+1 || ledger.PreviousHash != w.footer.End.HeaderHash {
-		return false, fmt.Errorf("ledger %d with previous hash %s does not follow ledger %d with hash %s",
+		return derivationNone, fmt.Errorf("ledger %d with previous hash %s does not follow ledger %d with hash %s",
 			ledger.Sequence, ledger.PreviousHash, w.footer.Last, w.footer.End.HeaderHash)
 	}
 	header, err := archive.ParseHeader(ledger.Header)
 	if err != nil {
-		return false, fmt.Errorf("ledger %d: %w", ledger.Sequence, err)
+		return derivationNone, fmt.Errorf("ledger %d: %w", ledger.Sequence, err)
 	}
 	method := cmp.Or(ledger.Method, getDefaultMethod(ledger.Meta != nil))
 	w.provenance = chain.AppendProvenance(w.provenance, chain.Provenance{Range: chain.Range{First: ledger.Sequence, Last: ledger.Sequence}, Method: method})
@@ -213,13 +223,25 @@ func (w *Writer) addLedger(ledger *chain.Ledger) (isDerivable bool, err error) {
 	w.footer.TransactionCount += uint64(archive.CountResults(ledger.Results))
 	w.ledgerRows = append(w.ledgerRows, ledgerRow{Summary: Summary{CloseTime: header.CloseTime}})
 	w.checkpoint = append(w.checkpoint, *ledger)
-	return !w.options.IsTemporary && w.lastUnproven != ledger.Sequence, nil
+	w.applyIndexes = append(w.applyIndexes, trace.ApplyIndexes)
+	switch {
+	case w.options.IsTemporary || w.lastUnproven == ledger.Sequence:
+		return derivationNone, nil
+	case trace.HasAllChanges && !HasShadows(header.Version):
+		return derivationExact, nil
+	}
+	return derivationNetted, nil
 }
 
-// scanBatch adds batch to the spans and the index. isDerivable has one element for each ledger.
-func (w *Writer) scanBatch(batch chain.Batch, isDerivable []bool) error {
+// scanBatch adds batch to the spans and the index. derivations has one element for each ledger.
+func (w *Writer) scanBatch(batch chain.Batch, derivations []derivation) (err error) {
 	for i := range batch.Ledgers {
-		if err := w.spans.addLedger(&batch.Ledgers[i], isDerivable[i], w.indexer); err != nil {
+		if derivations[i] == derivationExact {
+			err = w.spans.addExactLedger(&batch.Ledgers[i], w.indexer)
+		} else {
+			err = w.spans.addLedger(&batch.Ledgers[i], derivations[i] == derivationNetted, w.indexer)
+		}
+		if err != nil {
 			return err
 		}
 		if w.spans.open != nil && w.options.MaxRetainedMetaBytes > 0 {
@@ -238,14 +260,15 @@ func (w *Writer) scanBatch(batch chain.Batch, isDerivable []bool) error {
 func (w *Writer) finishBlock() task {
 	ledgers := w.checkpoint[len(w.checkpoint)-w.block.ledgerCount:]
 	rows := w.ledgerRows[len(w.ledgerRows)-w.block.ledgerCount:]
-	w.block = blockCutter{}
-	return newBlockTask(w.options.NetworkID, ledgers, rows)
+	written := newBlockTask(w.options.NetworkID, ledgers, w.applyIndexes, rows)
+	w.block, w.applyIndexes = blockCutter{}, nil
+	return written
 }
 
 // newBlockTask returns the task that writes ledgers as one block and completes their rows.
-func newBlockTask(networkID chain.Hash, ledgers []chain.Ledger, rows []ledgerRow) task {
+func newBlockTask(networkID chain.Hash, ledgers []chain.Ledger, applyIndexes [][]int32, rows []ledgerRow) task {
 	return task{
-		write: func(output io.Writer) error { return writeBlock(output, networkID, ledgers, rows) },
+		write: func(output io.Writer) error { return writeBlock(output, networkID, ledgers, applyIndexes, rows) },
 		setExtent: func(block extent) {
 			for i := range rows {
 				rows[i].block = block

@@ -58,6 +58,8 @@ type Transaction struct {
 	Hash      chain.Hash // the transaction hash that results store
 	FeeSource *AccountID
 	FeeBid    int64
+	// SetIndex is the index in the transaction set. Parse leaves it to the caller.
+	SetIndex int
 
 	InnerHash       chain.Hash
 	Source          *AccountID
