@@ -89,11 +89,8 @@ func (e *encoder) reset(networkID chain.Hash, ledgers []chain.Ledger) {
 
 // release drops the references to the ledgers.
 func (e *encoder) release() {
-	clear(e.planner.nodes)
-	for index := range e.patcher.dictionaries {
-		clear(e.patcher.dictionaries[index].terms)
-	}
-	e.planner.meta, e.layout.meta, e.layout.cursor, e.layout.setInfo.XDR, e.patcher.value, e.patcher.base = nil, nil, nil, nil, nil, nil
+	clear(e.planner.metas[:])
+	e.planner.meta, e.layout.meta, e.layout.cursor, e.layout.setInfo.XDR = nil, nil, nil, nil
 	encoderPool.Put(e)
 }
 
@@ -115,9 +112,13 @@ func (e *encoder) addLedger(ledger *chain.Ledger, sequence chain.Sequence, apply
 	if err := e.matchEnvelopes(applyIndexes); err != nil {
 		return err
 	}
-	e.planner.meta, e.patcher.ledger, e.patcher.closeTime, e.rows = ledger.Meta, uint32(sequence), uint32(header.CloseTime), e.rows[:0]
+	e.planner.startLedger(ledger.Meta)
+	e.patcher.ledger, e.patcher.closeTime, e.rows = uint32(sequence), uint32(header.CloseTime), e.rows[:0]
 	recordsOffset := len(e.patcher.heap)
 	for index := range l.transactions {
+		if index%warmedTransactionCount == 0 {
+			e.prepareTransactions(index, min(index+warmedTransactionCount, len(l.transactions)))
+		}
 		e.writeTransaction(&l.envelopes[e.setIndexes[index]-1], &l.transactions[index])
 	}
 	frameOffset := len(e.patcher.heap)
@@ -269,18 +270,17 @@ func findInnerHash(result []byte) []byte {
 }
 
 // appendFilter appends the end of a transaction's row: a byte of each of its hashes, and the fingerprints of its accounts.
-func appendFilter(row, envelope, processing, result []byte) []byte {
-	var accounts accountFilter
-	accounts.addAccounts(envelope)
-	accounts.addAccounts(processing[hashBytes:])
+func (l *layout) appendFilter(row []byte, envelope extent, transaction *processingLayout) []byte {
+	accounts, hash := transaction.accounts, l.getHash(transaction)
+	accounts.addAccounts(envelope.in(l.meta))
 	count := 0
 	for _, word := range accounts {
 		count += bits.OnesCount64(word)
 	}
-	if innerHash := findInnerHash(result); innerHash != nil {
-		row = append(appendNumber(row, uint64(count<<1|1)), processing[0], innerHash[0])
+	if innerHash := l.getInnerHash(transaction); innerHash != nil {
+		row = append(appendNumber(row, uint64(count<<1|1)), hash[0], innerHash[0])
 	} else {
-		row = append(appendNumber(row, uint64(count<<1)), processing[0])
+		row = append(appendNumber(row, uint64(count<<1)), hash[0])
 	}
 	for index, word := range accounts {
 		for ; word != 0; word &= word - 1 {
@@ -288,6 +288,17 @@ func appendFilter(row, envelope, processing, result []byte) []byte {
 		}
 	}
 	return row
+}
+
+// prepareTransactions precedes writeTransaction for the indexes from start to end.
+func (e *encoder) prepareTransactions(start, end int) {
+	l := &e.layout
+	for index := start; index < end; index++ {
+		e.planner.computeLookups(l, l.envelopes[e.setIndexes[index]-1].section)
+		e.planner.computeLookups(l, l.transactions[index].result)
+		e.planner.computeLookups(l, l.transactions[index].changes)
+	}
+	e.planner.warmBases()
 }
 
 // writeTransaction writes the part of the envelope and the result, the part of the changes, and the row.
@@ -301,9 +312,8 @@ func (e *encoder) writeTransaction(envelope *envelopeLayout, transaction *proces
 	p.startPart()
 	p.planSection(l, transaction.changes)
 	e.writePart()
-	result := transaction.result.extent
 	e.rows = appendNumber(e.rows, uint64(len(e.patcher.heap)-start))
-	e.rows = appendFilter(e.rows, envelope.extent.in(l.meta), l.meta[result.start-hashBytes:transaction.changes.extent.end], result.in(l.meta))
+	e.rows = l.appendFilter(e.rows, envelope.extent, transaction)
 }
 
 // writeFrame writes the part that gives the whole meta, and returns the offset of the header's value.
@@ -311,7 +321,7 @@ func (e *encoder) writeFrame() (headerOffset int) {
 	l, p := &e.layout, &e.planner
 	p.startPart()
 	p.planWords(extent{0, l.header.start})
-	p.planValue(l.header.in(l.meta), pieceHeader)
+	p.planValue(l.header, pieceHeader)
 	headerNode, position := p.items[len(p.items)-1].number, l.header.end
 	for index := 0; index < len(l.envelopes); {
 		p.planWords(extent{position, l.envelopes[index].extent.start})
@@ -324,6 +334,8 @@ func (e *encoder) writeFrame() (headerOffset int) {
 	}
 	p.planWords(extent{position, l.processing.start})
 	p.tokens = append(p.tokens, tokenProcessing)
+	p.computeLookups(l, l.tail)
+	p.warmBases()
 	p.planSection(l, l.tail)
 	e.writePart()
 	return int(p.nodes[headerNode].offset)
@@ -352,18 +364,19 @@ func (e *encoder) writePart() {
 
 func (e *encoder) writeValue(value *node) {
 	p, base := &e.patcher, &e.planner.nodes[value.base]
-	baseData, sizeCode := base.data, len(value.data)/wordBytes<<sizeShift
+	data := e.planner.getData(value)
+	baseData, sizeCode := e.zeros, len(data)/wordBytes<<sizeShift
 	switch {
 	case value.base == 0:
-		if len(e.zeros) < len(value.data) {
-			e.zeros = make([]byte, 2*len(value.data))
+		if len(e.zeros) < len(data)+chunkBytes {
+			e.zeros = make([]byte, 2*len(data)+chunkBytes)
+			baseData = e.zeros
 		}
-		baseData = e.zeros
-	case len(baseData) == len(value.data):
-		sizeCode = valueHasBase
+	case base.data.getSize() == value.data.getSize():
+		baseData, sizeCode = e.planner.getData(base), valueHasBase
 	default:
-		e.paddedBase = append(append(slices.Grow(e.paddedBase[:0], len(value.data)), baseData...), make([]byte, len(value.data)-len(baseData))...)
-		baseData, sizeCode = e.paddedBase, sizeCode|valueHasBase
+		e.paddedBase = append(slices.Grow(e.paddedBase[:0], len(data)+chunkBytes), e.planner.getData(base)...)
+		baseData, sizeCode = append(e.paddedBase, make([]byte, len(data)-len(e.paddedBase))...), sizeCode|valueHasBase
 	}
 	if value.isState {
 		sizeCode |= valueIsState
@@ -372,23 +385,23 @@ func (e *encoder) writeValue(value *node) {
 		p.deltaPenalty = 1
 	}
 	p.script = appendNumber(p.script[:0], uint64(sizeCode))
-	p.findPatches(value.data, baseData, getVariableWords(value))
+	p.findPatches(data, baseData, getVariableWords(data, value.kind))
 	value.offset = int32(len(p.heap))
 	p.appendScript(valueScripts, p.script)
 	if value.base != 0 {
 		p.appendDistance(int(base.offset))
 	}
-	p.flush()
+	p.flush(data)
 }
 
 // getVariableWords returns patcher.variables for value.
-func getVariableWords(value *node) uint64 {
+func getVariableWords(value []byte, kind pieceKind) uint64 {
 	switch {
-	case value.kind == pieceEntry && xdr.LedgerEntryType(getWord(value.data, 1)) == xdr.LedgerEntryTypeAccount:
+	case kind == pieceEntry && xdr.LedgerEntryType(getWord(value, 1)) == xdr.LedgerEntryTypeAccount:
 		return 1<<14 | 1<<15 // the low half of seqNum, and numSubEntries
-	case value.kind == pieceTransaction && xdr.EnvelopeType(getWord(value.data, 0)) == xdr.EnvelopeTypeEnvelopeTypeTxV0:
+	case kind == pieceTransaction && xdr.EnvelopeType(getWord(value, 0)) == xdr.EnvelopeTypeEnvelopeTypeTxV0:
 		return 1 << 11 // the low half of seqNum
-	case value.kind == pieceTransaction:
+	case kind == pieceTransaction:
 		return 1 << 12
 	}
 	return 0

@@ -12,6 +12,9 @@ import (
 // minIDWord is the smallest word of an ID. One random key in 8,192 has a smaller one.
 const minIDWord = 1 << 16
 
+// ownerEnd is the offset in a classic entry after lastModifiedLedgerSeq, the type and an AccountID.
+const ownerEnd = 3*wordBytes + hashBytes
+
 // isID reports whether the 8 words of data from index on look like a key or a hash.
 func isID(data []byte, index int) bool {
 	if (index+idWords)*wordBytes > len(data) {
@@ -68,6 +71,36 @@ func (f *accountFilter) addAccounts(data []byte) {
 		}
 		probe = end
 	}
+}
+
+// addEntry adds the accounts of a well-formed LedgerEntry. Its owner and its issuers have fixed offsets, and most entries have no others.
+// Stored blocks depend on this rule, so it must never change.
+func (f *accountFilter) addEntry(entry []byte) {
+	offset := ownerEnd
+	switch xdr.LedgerEntryType(getWord(entry, 1)) {
+	case xdr.LedgerEntryTypeAccount:
+		offset += 8 + 8 + 4 // balance, seqNum and numSubEntries
+	case xdr.LedgerEntryTypeTrustline:
+		offset = f.addAsset(entry, offset) + 8 + 8 + 4 // balance, limit and flags
+	case xdr.LedgerEntryTypeOffer:
+		offset = f.addAsset(entry, f.addAsset(entry, offset+8)) + 8 + 8 + 4 // offerID; amount, price and flags
+	default:
+		f.addAccounts(entry)
+		return
+	}
+	if f.add(getFingerprint(entry[ownerEnd-hashBytes:])); len(entry)-offset > wordBytes+hashBytes {
+		f.addAccounts(entry[offset:])
+	}
+}
+
+// addAsset adds the issuer or the pool of the TrustLineAsset at offset, and returns the offset after it.
+func (f *accountFilter) addAsset(entry []byte, offset int) (end int) {
+	sizesByType := [...]uint8{wordBytes, 3*wordBytes + hashBytes, 5*wordBytes + hashBytes, wordBytes + hashBytes}
+	assetType := binary.BigEndian.Uint32(entry[offset:]) % uint32(len(sizesByType))
+	if end = offset + int(sizesByType[assetType]); xdr.AssetType(assetType) != xdr.AssetTypeAssetTypeNative {
+		f.add(getFingerprint(entry[end-hashBytes:]))
+	}
+	return end
 }
 
 // transactionHasher computes the hashes of transactions in one buffer.

@@ -184,11 +184,12 @@ const (
 	maxNumberBytes = 8
 )
 
-func getNumberBytes(number uint64) int { return (bits.Len64(number|1) + 6) / 7 }
+// getNumberBytes divides by 7 as a multiplication by 37/256, which is exact in its range.
+func getNumberBytes(number uint64) int { return (bits.Len64(number|1) + 6) * 37 >> 8 }
 
 func appendNumber(output []byte, number uint64) []byte {
 	sizeBytes := getNumberBytes(number)
-	return binary.LittleEndian.AppendUint64(output, (number<<1|1)<<(sizeBytes-1))[:len(output)+sizeBytes]
+	return binary.LittleEndian.AppendUint64(output, (number<<1|1)<<((sizeBytes-1)&63))[:len(output)+sizeBytes]
 }
 
 // errOverrun is allocated once, which lets the compiler inline parseNumber.

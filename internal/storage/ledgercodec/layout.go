@@ -52,6 +52,7 @@ type processingLayout struct {
 	result          section // after the transaction's hash
 	changes         section
 	feeEnd, metaEnd int32
+	accounts        accountFilter // of the result and the changes
 }
 
 // layout is the structure of a LedgerCloseMeta.
@@ -70,6 +71,10 @@ type layout struct {
 	processing   extent  // the elements of txProcessing
 	tail         section // what follows them
 	hasUpgrades  bool
+
+	// accounts has those of the open element of txProcessing up to filteredEnd.
+	accounts    accountFilter
+	filteredEnd int32
 }
 
 // parse replaces l with the structure of meta, which has at most MaxMetaBytes.
@@ -222,6 +227,7 @@ func (l *layout) readProcessing() {
 	}
 	c.ReadBytes(hashBytes)
 	transaction := processingLayout{result: l.startSection()}
+	l.accounts, l.filteredEnd = accountFilter{}, l.getPosition()
 	l.readResult()
 	transaction.result, transaction.changes = l.finishSection(transaction.result), l.startSection()
 	l.readChanges()
@@ -230,7 +236,8 @@ func (l *layout) readProcessing() {
 	if transaction.metaEnd = l.addMark(pieceSplit); l.version == 2 {
 		l.readChanges()
 	}
-	transaction.changes = l.finishSection(transaction.changes)
+	l.accounts.addAccounts(l.meta[l.filteredEnd:l.getPosition()])
+	transaction.changes, transaction.accounts = l.finishSection(transaction.changes), l.accounts
 	l.transactions = append(l.transactions, transaction)
 }
 
@@ -308,8 +315,13 @@ func (l *layout) readChanges() {
 			continue
 		}
 		start := l.getPosition()
-		l.cursor.ReadEntry()
+		entry := l.cursor.ReadEntry()
 		l.addPiece(pieceEntry, start)
+		if start-l.filteredEnd > hashBytes {
+			l.accounts.addAccounts(l.meta[l.filteredEnd:start])
+		}
+		l.accounts.addEntry(entry)
+		l.filteredEnd = l.getPosition()
 	}
 }
 

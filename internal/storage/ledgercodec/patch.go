@@ -3,6 +3,8 @@ package ledgercodec
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
+	"slices"
 )
 
 const (
@@ -26,7 +28,6 @@ type patcher struct {
 	script  []byte
 	pending []argument
 
-	value, base []byte // of equal size
 	// variables has a bit for each of the first words that is no discriminant, however small.
 	variables uint64
 	// deltaPenalty is the bytes that a difference must save. A later patch can refer to a number only if it is stored itself.
@@ -42,44 +43,87 @@ type numberCell struct {
 	offset int32
 }
 
-// argument is a number, or the content of a reference.
-type argument struct {
-	operation opcode
-	number    uint64 // or the offset of a referenced number
-	content   extent // in the value
+// argument is an opcode in the high byte, and below it a number, the offset of a referenced number, or the extent of a content in the value.
+type argument uint64
+
+const (
+	opcodeShift     = 56
+	contentEndShift = 28
+)
+
+func (a argument) getContent(value []byte) []byte {
+	return value[a&(1<<contentEndShift-1) : a&maxNumber>>contentEndShift]
 }
 
-func (p *patcher) getNumberCell(number uint64) *numberCell {
-	return &p.numbers[number*hashMultiplier>>(64-numberTableBits)]
+func hashNumber(number uint64) uint64 { return number * hashMultiplier >> (64 - numberTableBits) }
+
+const (
+	pairBytes  = 2 * wordBytes
+	chunkBytes = 4 * pairBytes
+	// windowBytes has a pair of words for each bit of a mask.
+	windowBytes = 64 * pairBytes
+)
+
+func convertToBit(isSet bool) (bit uint64) {
+	if isSet {
+		bit = 1
+	}
+	return bit
+}
+
+// compareWindow returns a bit for each pair of words that differs. It reads whole chunks, so the
+// capacities must exceed sizeBytes by chunkBytes. No branch depends on a load, so the cache misses overlap.
+func compareWindow(value, base []byte, sizeBytes int) (mask uint64) {
+	value, base = value[:sizeBytes+chunkBytes], base[:sizeBytes+chunkBytes]
+	for offset := 0; offset < sizeBytes; offset += chunkBytes {
+		left, right := (*[chunkBytes]byte)(value[offset:offset+chunkBytes]), (*[chunkBytes]byte)(base[offset:offset+chunkBytes])
+		order := binary.LittleEndian
+		mask |= (convertToBit(order.Uint64(left[0:]) != order.Uint64(right[0:])) +
+			convertToBit(order.Uint64(left[8:]) != order.Uint64(right[8:]))*2 +
+			convertToBit(order.Uint64(left[16:]) != order.Uint64(right[16:]))*4 +
+			convertToBit(order.Uint64(left[24:]) != order.Uint64(right[24:]))*8) << (uint(offset) / pairBytes & 63)
+	}
+	return mask & (math.MaxUint64 >> (-((sizeBytes + wordBytes) / pairBytes) & 63))
 }
 
 // findPatches appends to the script and sets the pending arguments.
 func (p *patcher) findPatches(value, base []byte, variables uint64) {
-	p.value, p.base, p.variables, p.patchEnd, p.pending = value, base[:len(value)], variables, 0, p.pending[:0]
-	base = p.base
-	for offset := 0; offset < len(value); {
-		if offset+8 <= len(value) {
-			difference := binary.LittleEndian.Uint64(value[offset:]) ^ binary.LittleEndian.Uint64(base[offset:])
-			if difference == 0 {
-				offset += 8
-				continue
-			} else if uint32(difference) == 0 {
-				offset += wordBytes
+	value, base = slices.Grow(value, chunkBytes), slices.Grow(base[:len(value)], chunkBytes)
+	p.variables, p.patchEnd, p.pending = variables, 0, p.pending[:0]
+	for start := 0; start < len(value); start += windowBytes {
+		for mask := compareWindow(value[start:], base[start:], min(len(value)-start, windowBytes)); mask != 0; {
+			first := start/wordBytes + 2*bits.TrailingZeros64(mask)
+			index := max(first, p.patchEnd)
+			if index*wordBytes >= len(value) {
+				return
 			}
-		} else if binary.LittleEndian.Uint32(value[offset:]) == binary.LittleEndian.Uint32(base[offset:]) {
-			break
+			index += int(convertToBit(getWord(value, index) == getWord(base, index)))
+			if index > first+1 {
+				mask &= mask - 1
+				continue
+			} else if index*wordBytes == len(value) {
+				return
+			}
+			p.addPatch(value, base, index)
+			// A patch of the first word leaves the second to compare.
+			end, isPairEnded := p.patchEnd, true
+			if end*wordBytes < len(value) {
+				isPairEnded = getWord(value, end) == getWord(base, end)
+			}
+			mask &= math.MaxUint64 << (uint(end+int(convertToBit(isPairEnded))-start/wordBytes) / 2)
 		}
-		p.addPatch(offset / wordBytes)
-		offset = p.patchEnd * wordBytes
 	}
 }
 
 func (p *patcher) addOpcode(operation opcode, index, wordCount int) {
 	skip := index - p.patchEnd
-	if p.script = append(p.script, byte(operation)<<skipBits|byte(min(skip, longSkip))); skip >= longSkip {
-		p.script = appendNumber(p.script, uint64(skip-longSkip))
-	}
 	p.patchEnd = index + wordCount
+	// The bytes of a long skip are dropped again from a short one, which avoids a branch that is often mispredicted.
+	length, excess := len(p.script), uint64(max(skip-longSkip, 0))
+	p.script = append(p.script, byte(operation)<<skipBits|byte(min(skip, longSkip)), byte(excess<<1|1))
+	if p.script = p.script[:length+1+int(convertToBit(skip >= longSkip))]; excess >= 1<<7 {
+		p.script = appendNumber(p.script[:length+1], excess)
+	}
 }
 
 func (p *patcher) addOperand(operation opcode, index, wordCount int, operand uint32) {
@@ -89,34 +133,36 @@ func (p *patcher) addOperand(operation opcode, index, wordCount int, operand uin
 
 func (p *patcher) addContent(operation opcode, index, wordCount int) {
 	p.addOpcode(operation, index, wordCount)
-	p.pending = append(p.pending, argument{operation: operation, content: extent{int32(index * wordBytes), int32(p.patchEnd * wordBytes)}})
+	p.pending = append(p.pending, argument(operation)<<opcodeShift|argument(p.patchEnd*wordBytes<<contentEndShift|index*wordBytes))
 }
 
-// getWord returns 0 outside the value.
-func (p *patcher) getWord(index int) uint32 {
-	if uint(index) >= uint(len(p.value)/wordBytes) {
+// getWordOrZero returns 0 outside value.
+func getWordOrZero(value []byte, index int) uint32 {
+	if uint(index) >= uint(len(value)/wordBytes) {
 		return 0
 	}
-	return getWord(p.value, index)
+	return getWord(value, index)
 }
 
 // addPatch adds a patch that covers the word at index, which differs from the base.
-func (p *patcher) addPatch(index int) {
-	word, former := getWord(p.value, index), getWord(p.base, index)
+func (p *patcher) addPatch(value, base []byte, index int) {
+	word, former := getWord(value, index), getWord(base, index)
 	switch {
 	case word == p.ledger:
 		p.addOpcode(opLedger, index, 1)
 	case word == p.closeTime:
 		p.addOpcode(opTime, index, 1)
-	case p.addText(index, word):
-	case p.addWideNumber(index, word, former):
+	case word-1 < 2 && isAssetStart(value, index) && p.addAsset(value, index):
+	case word >= minIDWord && p.addText(value, index, word):
+	case (index+2)*wordBytes <= len(value) && max(getWord(value, index+1), getWord(base, index+1)) >= minLowWord &&
+		p.addWideNumber(value, base, index):
 	case former != 0 && p.addStep(index, word-former):
 	case word <= maxLiteralWord && p.variables>>uint(index)&1 == 0:
 		p.addLiteral(index, word)
 	case word<<8 == 0:
 		p.addOperand(opTopByte, index, 1, word>>24)
 	default:
-		p.addNumber(index, 1, uint64(word), uint64(former))
+		p.addNumber(index, uint64(word), uint64(former))
 	}
 }
 
@@ -145,62 +191,53 @@ func (p *patcher) addStep(index int, difference uint32) (isAdded bool) {
 
 func isTextStart(word uint32) bool { return word>>24 >= ' ' && word&0x80808080 == 0 }
 
-// addText adds the asset, the ID or the string that covers the word at index, if there is one.
-func (p *patcher) addText(index int, word uint32) (isAdded bool) {
-	if word == 1 || word == 2 {
-		return p.addAsset(index)
-	} else if word < minIDWord {
-		return false
-	}
-	isText := isTextStart(word)
-	if isText && index > p.patchEnd && p.addAsset(index-1) {
-		return true
-	}
-	if length := p.getWord(index - 1); isText && length-3 < math.MaxUint8 && (index*wordBytes+int(length)) <= len(p.value) {
-		if wordCount := int(length+3) / wordBytes; p.getWord(index+wordCount-1)&(1<<(8*(-length%wordBytes))-1) == 0 {
+// addText adds the asset, the ID or the string that covers word, the large one at index, if there is one.
+func (p *patcher) addText(value []byte, index int, word uint32) (isAdded bool) {
+	if length := getWordOrZero(value, index-1); length-1 < math.MaxUint8+2 && isTextStart(word) {
+		if length <= 2 {
+			if index > p.patchEnd && p.addAsset(value, index-1) {
+				return true
+			}
+		} else if wordCount := int(length+3) / wordBytes; (index+wordCount)*wordBytes <= len(value) &&
+			getWord(value, index+wordCount-1)&(1<<(8*(-length%wordBytes))-1) == 0 {
 			p.addContent(opBlob, index, wordCount)
 			p.script = append(p.script, byte(wordCount))
 			return true
 		}
 	}
-	if isAdded = isID(p.value, index); isAdded {
+	if isAdded = isID(value, index); isAdded {
 		p.addContent(opID, index, idWords)
 	}
 	return isAdded
 }
 
-// addAsset adds the issued asset that starts at index, if there is one.
-func (p *patcher) addAsset(index int) (isAdded bool) {
-	operation, codeWords := opAsset4, 1
-	if assetType := p.getWord(index); assetType == 2 {
-		operation, codeWords = opAsset12, 3
-	} else if assetType != 1 {
-		return false
-	}
-	issuer := index + 1 + codeWords + 1
-	if isAdded = isTextStart(p.getWord(index+1)) && p.getWord(issuer-1) == 0 && isID(p.value, issuer); isAdded {
-		p.addContent(operation, index, issuer+idWords-index)
+func isAssetStart(value []byte, index int) bool { return isTextStart(getWordOrZero(value, index+1)) }
+
+// addAsset adds the issued asset whose type, 1 or 2, is at index before a text, if there is one.
+func (p *patcher) addAsset(value []byte, index int) (isAdded bool) {
+	assetType := int(getWord(value, index))
+	issuer := index + 2*assetType + 1 // after 1 or 3 words of code, and the type of the key
+	if isAdded = isID(value, issuer) && getWord(value, issuer-1) == 0; isAdded {
+		p.addContent(opAsset4+opcode(assetType-1), index, issuer+idWords-index)
 	}
 	return isAdded
 }
 
-// addWideNumber adds the patch of two words if the one at index looks like the high half of a number.
-func (p *patcher) addWideNumber(index int, word, former uint32) (isAdded bool) {
-	if (index+2)*wordBytes > len(p.value) {
-		return false
-	}
-	low, formerLow := getWord(p.value, index+1), getWord(p.base, index+1)
-	if word == math.MaxInt32 && low == math.MaxUint32 {
+// addWideNumber adds the patch of two words if the one at index looks like the high half of a number. The next is large in value or base.
+func (p *patcher) addWideNumber(value, base []byte, index int) (isAdded bool) {
+	number, formerNumber := binary.BigEndian.Uint64(value[index*wordBytes:]), binary.BigEndian.Uint64(base[index*wordBytes:])
+	if number == math.MaxInt64 {
 		p.addOpcode(opMaxInt64, index, 2)
 		return true
 	}
-	isHigh := (word < minLowWord || word-former+minLowWord < 2*minLowWord) && max(word, former) <= maxNumber>>32
-	isLow := low != formerLow && max(low, formerLow) >= minLowWord && low != p.closeTime
+	word, former, low := uint32(number>>32), uint32(formerNumber>>32), uint32(number)
+	isHigh := (word < minLowWord || word-former+minLowWord < 2*minLowWord) && max(number, formerNumber) <= maxNumber
+	isLow := low != uint32(formerNumber) && low != p.closeTime
 	isLastModified := index == 0 && word > maxLiteralWord
-	if !isHigh || !isLow || isLastModified || isID(p.value, index+1) || isStringStart(word, low) {
+	if !isHigh || !isLow || isLastModified || isID(value, index+1) || isStringStart(word, low) {
 		return false
 	}
-	p.addNumber(index, 2, uint64(word)<<32|uint64(low), uint64(former)<<32|uint64(formerLow))
+	p.addChoice(p.chooseArithmetic(number, formerNumber), index, 2)
 	return true
 }
 
@@ -211,101 +248,128 @@ func isStringStart(length, text uint32) bool {
 
 func isLetter(value uint32) bool { return byte(value)|0x20-'a' < 26 }
 
-// numberChoice is the cheapest patch of a number so far.
-type numberChoice struct {
-	argument
-	sizeBytes int
+// numberChoice is a patch of a number: its bytes in the top 4 bits, its rank in the next 4, and its argument. The smallest is the best,
+// so it is selected without branches, which would often be mispredicted.
+type numberChoice uint64
+
+// The ranks break ties. The one after a rank that takes a number takes the distance of that number.
+const (
+	rankSet, rankAdd, rankSubtract = 0, 2, 4
+	rankLedger, rankTime           = 6, 8 // for an offset that is added, before the one that is subtracted
+
+	opcodeBits = 8 - skipBits
+	// rankOpcodes has the opcode of each rank.
+	rankOpcodes = uint64(opSet) | uint64(opSetReference)<<(1*opcodeBits) |
+		uint64(opAdd)<<(2*opcodeBits) | uint64(opAddReference)<<(3*opcodeBits) |
+		uint64(opSubtract)<<(4*opcodeBits) | uint64(opSubtractReference)<<(5*opcodeBits) |
+		uint64(opLedgerPlus)<<(6*opcodeBits) | uint64(opLedgerMinus)<<(7*opcodeBits) |
+		uint64(opTimePlus)<<(8*opcodeBits) | uint64(opTimeMinus)<<(9*opcodeBits)
+	// referenceOpcodes has a bit for each opcode that takes the distance of a number.
+	referenceOpcodes = 0b111<<opSetReference | 0b111<<opSetReferenceWide
+
+	choiceBytesShift = 60
+)
+
+func newChoice(sizeBytes int, rank, number uint64) numberChoice {
+	return numberChoice(uint64(sizeBytes)<<choiceBytesShift | rank<<opcodeShift | number)
 }
 
-func (c *numberChoice) consider(operation opcode, number uint64, sizeBytes int) {
-	if sizeBytes < c.sizeBytes {
-		c.operation, c.number, c.sizeBytes = operation, number, sizeBytes
-	}
+// chooseForm returns the cheaper of number and a reference to it.
+func (p *patcher) chooseForm(rank, number uint64) numberChoice {
+	const recordBytes = 8 // The argument follows the script and the earlier arguments.
+	const missBytes = 8
+	cell := &p.numbers[hashNumber(number)]
+	referenceBytes := getNumberBytes(uint64(len(p.heap)+recordBytes-int(cell.offset))) + missBytes*int(convertToBit(cell.number != number))
+	return min(newChoice(getNumberBytes(number), rank, number), newChoice(referenceBytes, rank+1, uint64(cell.offset)))
 }
 
-// considerNumber tries operation with number, and with a reference to it.
-func (p *patcher) considerNumber(choice *numberChoice, operation opcode, number uint64, penalty int) {
-	choice.consider(operation, number, getNumberBytes(number)+penalty)
-	if cell := p.getNumberCell(number); cell.number == number && number >= minReferencedNumber {
-		const recordBytes = 8 // The argument follows the script and the earlier arguments.
-		choice.consider(operation+referenceOffset, uint64(cell.offset), getNumberBytes(uint64(len(p.heap)+recordBytes-int(cell.offset)))+penalty)
-	}
+// getDifference returns how far number is from origin, and 1 if it is not larger.
+func getDifference(number, origin uint64) (difference, negativeBit uint64) {
+	negativeBit = convertToBit(number <= origin)
+	return (number - origin ^ -negativeBit) + negativeBit, negativeBit
 }
 
-func (p *patcher) addNumber(index, wordCount int, number, former uint64) {
-	choice := numberChoice{sizeBytes: math.MaxInt}
-	p.considerNumber(&choice, opSet, number, 0)
-	if former != 0 && number > former {
-		p.considerNumber(&choice, opAdd, number-former, p.deltaPenalty)
-	} else if former != 0 {
-		p.considerNumber(&choice, opSubtract, former-number, p.deltaPenalty)
+func (p *patcher) chooseArithmetic(number, former uint64) numberChoice {
+	choice := p.chooseForm(rankSet, number)
+	if former == 0 {
+		return choice
 	}
-	if wordCount == 2 {
-		choice.operation += wideOffset
-	} else if choice.sizeBytes > 1 {
-		considerOffset(&choice, opLedgerPlus, number, uint64(p.ledger), index)
-		considerOffset(&choice, opTimePlus, number, uint64(p.closeTime), index)
-	}
-	p.addOpcode(choice.operation, index, wordCount)
-	p.pending = append(p.pending, choice.argument)
+	difference, negativeBit := getDifference(number, former)
+	return min(choice, p.chooseForm(rankAdd+negativeBit*(rankSubtract-rankAdd), difference)+newChoice(p.deltaPenalty, 0, 0))
 }
 
-// considerOffset tries number as an offset from origin. Nothing can refer to the number then, so it must save two bytes,
+// chooseOffset returns number as an offset from origin. Nothing can refer to the number then, so it must save two bytes,
 // except in the first word, which is an entry's lastModifiedLedgerSeq.
-func considerOffset(choice *numberChoice, plus opcode, number, origin uint64, index int) {
-	if number > origin {
-		choice.consider(plus, number-origin, getNumberBytes(number-origin)+min(index, 1))
-	} else {
-		choice.consider(plus+1, origin-number, getNumberBytes(origin-number)+min(index, 1))
-	}
+func chooseOffset(rank, number uint64, origin uint32, index int) numberChoice {
+	difference, negativeBit := getDifference(number, uint64(origin))
+	return newChoice(getNumberBytes(difference)+min(index, 1), rank+negativeBit, difference)
 }
 
-// flush appends the pending arguments to the heap.
-func (p *patcher) flush() {
-	for index := range p.pending {
-		switch current := &p.pending[index]; {
-		case current.operation >= opAsset4:
-			p.appendAsset(current.content.in(p.value))
-		case current.operation >= opID:
-			p.appendContent(current.content.in(p.value))
-		case current.operation < opLedger && current.operation%wideOffset >= referenceOffset:
-			p.appendDistance(int(current.number))
+func (p *patcher) addNumber(index int, number, former uint64) {
+	offsetChoice := min(chooseOffset(rankLedger, number, p.ledger, index), chooseOffset(rankTime, number, p.closeTime, index))
+	p.addChoice(min(p.chooseArithmetic(number, former), offsetChoice), index, 1)
+}
+
+func (p *patcher) addChoice(choice numberChoice, index, wordCount int) {
+	operation := opcode(rankOpcodes>>(choice>>opcodeShift&0xf*opcodeBits&63))&(1<<opcodeBits-1) + wideOffset*opcode(wordCount-1)
+	p.addOpcode(operation, index, wordCount)
+	p.pending = append(p.pending, argument(operation)<<opcodeShift|argument(choice&maxNumber))
+}
+
+// flush appends the pending arguments of value to the heap.
+func (p *patcher) flush(value []byte) {
+	for _, current := range p.pending {
+		switch operation := opcode(current >> opcodeShift); {
+		case operation >= opAsset4:
+			p.appendAsset(current.getContent(value))
+		case operation >= opID:
+			p.appendContent(current.getContent(value))
 		default:
-			if current.number >= minReferencedNumber {
-				*p.getNumberCell(current.number) = numberCell{current.number, int32(len(p.heap))}
-			}
-			p.heap = appendNumber(p.heap, current.number)
+			number, offset, referenceBit := uint64(current&maxNumber), uint64(len(p.heap)), uint64(referenceOpcodes)>>(operation&63)&1
+			number += -referenceBit & (offset - 2*number)
+			// Cell 0 takes the distances and the short numbers, to which nothing needs to refer.
+			p.numbers[hashNumber(number)&-(convertToBit(number >= minReferencedNumber)&^referenceBit)] = numberCell{number, int32(offset)}
+			p.appendNumber(number)
 		}
 	}
 }
 
-func (p *patcher) appendDistance(offset int) {
-	p.heap = appendNumber(p.heap, uint64(len(p.heap)-offset))
+// appendNumber appends to the heap without a store of its pointer, which would need a write barrier.
+func (p *patcher) appendNumber(number uint64) {
+	length, sizeBytes := len(p.heap), getNumberBytes(number)
+	p.heap = append(p.heap, 0, 0, 0, 0, 0, 0, 0, 0)
+	binary.LittleEndian.PutUint64(p.heap[length:], (number<<1|1)<<((sizeBytes-1)&63))
+	p.heap = p.heap[:length+sizeBytes]
 }
 
-// appendContent appends a reference to content, which stays unchanged.
+func (p *patcher) appendDistance(offset int) { p.appendNumber(uint64(len(p.heap) - offset)) }
+
+// appendReference appends the reference to content. If isNew, it is 0, and the caller appends the stored form.
+func (p *patcher) appendReference(dictionaryIndex int, content []byte, hash uint64) (isNew bool) {
+	reference := p.dictionaries[dictionaryIndex].findReference(content, hash, len(p.heap))
+	p.appendNumber(reference)
+	return reference == 0
+}
+
+// appendContent appends a reference to content.
 func (p *patcher) appendContent(content []byte) {
-	var added *term
-	if p.heap, added = p.dictionaries[blobs].appendReference(p.heap, content); added != nil {
+	if p.appendReference(blobs, content, hashContent(content)) {
 		p.heap = append(p.heap, content...)
-		added.content = p.heap[added.offset:]
 	}
 }
 
 // appendAsset appends a reference to an issued asset.
 func (p *patcher) appendAsset(asset []byte) {
-	var added *term
-	if p.heap, added = p.dictionaries[assets].appendReference(p.heap, asset); added != nil {
-		p.heap, added.content = append(p.heap, asset[wordBytes:len(asset)-wordBytes-hashBytes]...), asset
+	if p.appendReference(assets, asset, hashAsset(asset)) {
+		p.heap = append(p.heap, asset[wordBytes:len(asset)-wordBytes-hashBytes]...)
 		p.appendContent(asset[len(asset)-hashBytes:])
 	}
 }
 
 // appendScript appends a reference to script.
 func (p *patcher) appendScript(dictionaryIndex int, script []byte) {
-	var added *term
-	if p.heap, added = p.dictionaries[dictionaryIndex].appendReference(p.heap, script); added != nil {
-		p.heap = append(appendNumber(p.heap, uint64(len(script))), script...)
-		added.content = p.heap[len(p.heap)-len(script):]
+	if p.appendReference(dictionaryIndex, script, hashContent(script)) {
+		p.appendNumber(uint64(len(script)))
+		p.heap = append(p.heap, script...)
 	}
 }

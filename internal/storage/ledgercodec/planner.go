@@ -23,9 +23,10 @@ const (
 
 // node is a value of the block. Index 0 stands for none.
 type node struct {
-	data       []byte
-	offset     int32 // of its record, once that is written
+	data       extent // in the meta of its ledger; without a pointer it needs no write barrier
+	offset     int32  // of its record, once that is written
 	base, root int32
+	ledger     uint8 // the index in the block
 	depth      int8
 	kind       pieceKind
 	isState    bool
@@ -48,15 +49,37 @@ type planner struct {
 	keys      hashTable // into histories
 	similar   hashTable // from the traits of a value to its node
 
+	lookups []lookup // by the index of a piece of the open ledger
+	warmer  warmer
+
 	tokens []byte
 	// runEnd is the length of tokens if the last is a run that may grow, and wordEnd the same for a word.
 	runEnd, wordEnd int
 	items           []item
-	meta            []byte
+
+	metas       [MaxLedgerCount][]byte
+	ledgerCount uint8
+	meta        []byte // of the open ledger
+}
+
+func (p *planner) startLedger(meta []byte) {
+	p.meta, p.metas[p.ledgerCount] = meta, meta
+	p.ledgerCount++
+}
+
+// getData returns the bytes of value. Their capacity extends to the end of the meta.
+func (p *planner) getData(value *node) []byte {
+	return p.metas[value.ledger%MaxLedgerCount][value.data.start:value.data.end]
+}
+
+func (p *planner) hasData(index int32, data extent) bool {
+	value := &p.nodes[index]
+	return value.data.getSize() == data.getSize() && bytes.Equal(p.getData(value), data.in(p.meta))
 }
 
 func (p *planner) reset(cellCount int) {
 	p.nodes, p.histories = append(p.nodes[:0], node{}), append(p.histories[:0], entryHistory{})
+	p.ledgerCount = 0
 	p.similar.reset(cellCount)
 	p.keys.reset(cellCount)
 }
@@ -65,12 +88,13 @@ func (p *planner) startPart() {
 	p.tokens, p.items, p.runEnd, p.wordEnd = p.tokens[:0], p.items[:0], -1, -1
 }
 
-func (p *planner) addNode(data []byte, kind pieceKind, base int32) int32 {
-	added := node{data: data, kind: kind, root: int32(len(p.nodes))}
-	if parent := &p.nodes[base]; base != 0 && len(parent.data) <= len(data) {
+func (p *planner) addNode(data extent, kind pieceKind, base int32) int32 {
+	p.nodes = append(p.nodes, node{})
+	added := &p.nodes[len(p.nodes)-1]
+	added.data, added.ledger, added.kind, added.root = data, p.ledgerCount-1, kind, int32(len(p.nodes)-1)
+	if parent := &p.nodes[base]; base != 0 && parent.data.getSize() <= data.getSize() {
 		added.base, added.root, added.depth = base, parent.root, parent.depth+1
 	}
-	p.nodes = append(p.nodes, added)
 	return int32(len(p.nodes) - 1)
 }
 
@@ -100,16 +124,17 @@ func (p *planner) addValue(index int32) {
 // planSection adds a section of l.
 func (p *planner) planSection(l *layout, current section) {
 	pieces, position, isFee := l.pieces[current.pieces.start:current.pieces.end], current.extent.start, true
+	lookups := p.lookups[current.pieces.start:current.pieces.end]
 	for index := 0; index < len(pieces); index++ {
 		next := pieces[index]
 		if next.kind == pieceEntry {
 			p.planWords(extent{position, next.start - wordBytes})
-			index += p.planChange(pieces[index:], isFee) - 1
+			index += p.planChange(pieces[index:], lookups[index].strictHash, isFee) - 1
 			position = pieces[index].end
 			continue
 		}
 		p.planWords(extent{position, next.start})
-		switch data := next.in(p.meta); next.kind {
+		switch next.kind {
 		case pieceSplit:
 			p.tokens, isFee = append(p.tokens, tokenSplit), false
 		case pieceSignedEnd, pieceInnerSignedEnd:
@@ -119,27 +144,41 @@ func (p *planner) planSection(l *layout, current section) {
 		case pieceSignature:
 			p.planSignature(next.extent, current.extent.start)
 		default:
-			p.planValue(data, next.kind)
+			p.planValueWith(next.extent, next.kind, lookups[index])
 		}
 		position = next.end
 	}
 	p.planWords(extent{position, current.extent.end})
 }
 
+func getChangeType(meta []byte, change piece) uint32 {
+	return binary.BigEndian.Uint32(meta[change.start-wordBytes:])
+}
+
+// isCompletedState reports whether pieces start with a STATE, which a change of changeType follows directly.
+func isCompletedState(meta []byte, pieces []piece, changeType uint32) bool {
+	return len(pieces) > 1 && pieces[1].start == pieces[0].end+wordBytes &&
+		getChangeType(meta, pieces[1]) == changeType && getChangeType(meta, pieces[0]) == changeState
+}
+
+func isUpdate(meta []byte, pieces []piece) bool {
+	return isCompletedState(meta, pieces, changeUpdated) && pieces[1].kind == pieceEntry
+}
+
+// isRemoval reports whether tokenRemoval gives the first two pieces.
+func isRemoval(meta []byte, pieces []piece) bool {
+	return isCompletedState(meta, pieces, changeRemoved) && pieces[1].kind == pieceKey &&
+		pieces[1].getSize() <= math.MaxUint8*wordBytes && bytes.HasPrefix(pieces[0].in(meta)[wordBytes:], pieces[1].in(meta))
+}
+
 // planChange adds the change of the entry that starts pieces, and the next one if that completes a STATE. It returns their number.
-func (p *planner) planChange(pieces []piece, isFee bool) (count int) {
-	entry, changeType := pieces[0].in(p.meta), getWord(p.meta[pieces[0].start-wordBytes:], 0)
-	history := p.findHistory(entry)
-	index, isKnown := p.resolveEntry(entry, history)
-	var next []byte
-	var nextType uint32
-	if changeType == changeState && len(pieces) > 1 && pieces[1].start == pieces[0].end+wordBytes {
-		next, nextType = pieces[1].in(p.meta), getWord(p.meta[pieces[0].end:], 0)
-	}
-	if nextType == changeUpdated && pieces[1].kind == pieceEntry {
-		updated := p.addEntryNode(next, index)
+func (p *planner) planChange(pieces []piece, keyHash uint64, isFee bool) (count int) {
+	history := p.findHistory(keyHash)
+	index, isKnown := p.resolveEntry(pieces[0].extent, history)
+	if isUpdate(p.meta, pieces) {
+		updated := p.addEntryNode(pieces[1].extent, index)
 		if history.record(updated, isFee); !isKnown || p.nodes[updated].base != index {
-			state := p.getNewNode(index, isKnown)
+			state := p.getNewNode(index, isKnown, pieces[0].extent)
 			p.nodes[state].isState = true
 			p.addRecord(state)
 		}
@@ -148,44 +187,44 @@ func (p *planner) planChange(pieces []piece, isFee bool) (count int) {
 		return 2
 	}
 	history.record(index, isFee)
-	switch index = p.getNewNode(index, isKnown); {
-	case nextType == changeRemoved && pieces[1].kind == pieceKey &&
-		len(next) <= math.MaxUint8*wordBytes && bytes.HasPrefix(entry[wordBytes:], next):
-		p.tokens = append(p.tokens, tokenRemoval, byte(len(next)/wordBytes))
+	switch index = p.getNewNode(index, isKnown, pieces[0].extent); {
+	case isRemoval(p.meta, pieces):
+		p.tokens = append(p.tokens, tokenRemoval, byte(pieces[1].getSize()/wordBytes))
 		p.addRecord(index)
 		return 2
-	case changeType == changeCreated:
+	case getChangeType(p.meta, pieces[0]) == changeCreated:
 		p.tokens = append(p.tokens, tokenCreation)
 		p.addRecord(index)
 	default:
-		p.tokens = append(p.tokens, byte(changeType))
+		p.tokens = append(p.tokens, byte(getChangeType(p.meta, pieces[0])))
 		p.addValue(index)
 	}
 	return 1
 }
 
 // getNewNode returns index, or a copy if that node is known, since a token needs a record of its own. Nothing is based on the copy.
-func (p *planner) getNewNode(index int32, isKnown bool) int32 {
+func (p *planner) getNewNode(index int32, isKnown bool, data extent) int32 {
 	if isKnown {
-		return p.addNode(p.nodes[index].data, p.nodes[index].kind, index)
+		return p.addNode(data, p.nodes[index].kind, index)
 	}
 	return index
 }
 
 // planWords adds the bytes between pieces: small words as tokens, and the range from the first to the last other word as a value.
 func (p *planner) planWords(words extent) {
-	for data := words.in(p.meta); len(data) > 0; {
-		if word := getWord(data, 0); word < tokenUpdates {
-			p.tokens, data = append(p.tokens, byte(word)), data[wordBytes:]
+	for words.start < words.end {
+		if word := binary.BigEndian.Uint32(p.meta[words.start:]); word < tokenUpdates {
+			p.tokens = append(p.tokens, byte(word))
 			p.wordEnd = len(p.tokens)
+			words.start += wordBytes
 			continue
 		}
-		end := len(data)
-		for getWord(data[end-wordBytes:], 0) < tokenUpdates {
+		end := words.end
+		for binary.BigEndian.Uint32(p.meta[end-wordBytes:]) < tokenUpdates {
 			end -= wordBytes
 		}
-		p.planValue(data[:end], pieceOther)
-		data = data[end:]
+		p.planValue(extent{words.start, end}, pieceOther)
+		words.start = end
 	}
 }
 
@@ -206,24 +245,32 @@ func (p *planner) planSignature(signature extent, envelopeStart int32) {
 	p.items = append(p.items, item{token: tokenSignature, content: extent{signature.end - signatureBytes, signature.end}})
 }
 
-func (p *planner) planValue(data []byte, kind pieceKind) {
-	p.addValue(p.getNewNode(p.resolveValue(data, kind)))
+func (p *planner) planValue(data extent, kind pieceKind) {
+	p.planValueWith(data, kind, hashTraits(data.in(p.meta), kind))
+}
+
+func (p *planner) planValueWith(data extent, kind pieceKind, hashes lookup) {
+	index, isKnown := p.resolveValue(data, kind, hashes)
+	p.addValue(p.getNewNode(index, isKnown, data))
+}
+
+func mayHaveBase(data extent, kind pieceKind) bool {
+	return data.getSize() >= minBasedOperationBytes || (data.getSize() >= hashBytes && kind != pieceOperation && kind != pieceResult)
 }
 
 // resolveValue returns an equal node, or a new one whose base is the newest with the same IDs, or else with the same first ID.
-func (p *planner) resolveValue(data []byte, kind pieceKind) (index int32, isKnown bool) {
-	if len(data) < hashBytes || (len(data) < minBasedOperationBytes && (kind == pieceOperation || kind == pieceResult)) {
+func (p *planner) resolveValue(data extent, kind pieceKind, hashes lookup) (index int32, isKnown bool) {
+	if !mayHaveBase(data, kind) {
 		return p.addNode(data, kind, 0), false
 	}
-	looseHash, strictHash := hashTraits(data, kind)
-	strict := p.similar.find(strictHash)
+	strict := p.similar.find(hashes.strictHash)
 	base := strict.get()
-	if bytes.Equal(p.nodes[base].data, data) {
+	if p.hasData(base, data) {
 		return base, true
 	}
 	loose := strict
-	if looseHash != strictHash {
-		if loose = p.similar.find(looseHash); base == 0 {
+	if hashes.looseHash != hashes.strictHash {
+		if loose = p.similar.find(hashes.looseHash); base == 0 {
 			base = loose.get()
 		}
 	}
@@ -232,7 +279,7 @@ func (p *planner) resolveValue(data []byte, kind pieceKind) (index int32, isKnow
 	if kind == pieceTransaction {
 		threshold = minSharedTransactionWords
 	}
-	if base != 0 && countSharedWords(data, p.nodes[base].data) < threshold {
+	if base != 0 && countSharedWords(data.in(p.meta), p.getData(&p.nodes[base])) < threshold {
 		base = 0
 	}
 	index = p.addNode(data, kind, base)
@@ -242,13 +289,12 @@ func (p *planner) resolveValue(data []byte, kind pieceKind) (index int32, isKnow
 }
 
 // hashTraits returns hashes of the kind and size of data with its first ID, and with all its IDs.
-func hashTraits(data []byte, kind pieceKind) (loose, strict uint64) {
-	loose = mixHash(uint64(kind), uint64(len(data))<<8)
+func hashTraits(data []byte, kind pieceKind) lookup {
+	loose := mixHash(uint64(kind), uint64(len(data))<<8)
 	if kind == pieceHeader {
-		return loose, loose
+		return lookup{loose, loose}
 	}
-	strict = loose
-	isFirst := true
+	strict, isFirst := loose, true
 	for index := 0; (index+idWords)*wordBytes <= len(data); index++ {
 		if getWord(data, index+idWords-1) < minIDWord {
 			index += idWords - 1
@@ -260,27 +306,25 @@ func hashTraits(data []byte, kind pieceKind) (loose, strict uint64) {
 			index, isFirst = index+idWords-1, false
 		}
 	}
-	return loose, strict
+	return lookup{strictHash: strict, looseHash: loose}
 }
 
 // countSharedWords returns the large words of data that base supplies, less those that base forces to be cleared.
 func countSharedWords(data, base []byte) (count int) {
 	for index := range min(len(data), len(base)) / wordBytes {
-		if word, former := getWord(data, index), getWord(base, index); word == former && word > maxLiteralWord {
-			count++
-		} else if word == 0 && former != 0 {
-			count--
-		}
+		word, former := getWord(data, index), getWord(base, index)
+		count += int(convertToBit(word == former)&convertToBit(word > maxLiteralWord) - convertToBit(word == 0)&convertToBit(former != 0))
 	}
 	return count
 }
 
 // hashKey returns a hash of the key of a well-formed entry.
 func hashKey(entry []byte) uint64 {
-	const ownerEnd = 3*wordBytes + hashBytes // after lastModifiedLedgerSeq, the type and an AccountID
 	switch xdr.LedgerEntryType(getWord(entry, 1)) {
 	case xdr.LedgerEntryTypeAccount:
 		return hashContent(entry[ownerEnd-hashBytes : ownerEnd])
+	case xdr.LedgerEntryTypeTrustline:
+		return mixHash(hashContent(entry[ownerEnd-hashBytes:ownerEnd]), hashAsset(entry[ownerEnd:]))
 	case xdr.LedgerEntryTypeOffer:
 		return mixHash(1, binary.LittleEndian.Uint64(entry[ownerEnd:])) // its ID
 	default:
@@ -289,14 +333,16 @@ func hashKey(entry []byte) uint64 {
 	}
 }
 
-func (p *planner) findHistory(entry []byte) *entryHistory {
-	cell := p.keys.find(hashKey(entry))
+func (p *planner) findHistory(keyHash uint64) *entryHistory {
+	cell := p.keys.find(keyHash)
 	if cell.get() == 0 {
 		cell.set(int32(len(p.histories)))
 		p.histories = append(p.histories, entryHistory{})
 	}
 	return &p.histories[cell.get()]
 }
+
+func (h *entryHistory) getNewest() int32 { return max(h.applied, h.charged) }
 
 func (h *entryHistory) record(index int32, isFee bool) {
 	if isFee {
@@ -307,20 +353,20 @@ func (h *entryHistory) record(index int32, isFee bool) {
 }
 
 // resolveEntry is resolveValue for a LedgerEntry, whose base is its newest value.
-func (p *planner) resolveEntry(entry []byte, history *entryHistory) (index int32, isKnown bool) {
-	newest := max(history.applied, history.charged)
+func (p *planner) resolveEntry(entry extent, history *entryHistory) (index int32, isKnown bool) {
+	newest := history.getNewest()
 	for _, known := range [...]int32{newest, min(history.applied, history.charged)} {
-		if bytes.Equal(p.nodes[known].data, entry) {
+		if p.hasData(known, entry) {
 			return known, true
 		}
 	}
-	if newest == 0 && xdr.LedgerEntryType(getWord(entry, 1)) > xdr.LedgerEntryTypeData {
-		return p.resolveValue(entry, pieceEntry)
+	if newest == 0 && xdr.LedgerEntryType(getWord(entry.in(p.meta), 1)) > xdr.LedgerEntryTypeData {
+		return p.resolveValue(entry, pieceEntry, hashTraits(entry.in(p.meta), pieceEntry))
 	}
 	return p.addEntryNode(entry, newest), false
 }
 
-func (p *planner) addEntryNode(entry []byte, base int32) int32 {
+func (p *planner) addEntryNode(entry extent, base int32) int32 {
 	if p.nodes[base].depth >= maxEntryDepth {
 		base = p.nodes[base].root
 	}

@@ -191,7 +191,7 @@ func (b *Block) CheckLedger(records *Records) (err error) {
 			decoded.fee != (extent{result.end, expected.feeEnd}) || decoded.refund != (extent{expected.metaEnd, changesEnd}) {
 			reject("the parts of transaction %d are not those in the meta", index)
 		}
-		filter = appendFilter(filter[:0], envelope.in(l.meta), l.meta[result.start-hashBytes:changesEnd], result.in(l.meta))
+		filter = l.appendFilter(filter[:0], envelope, expected)
 		if !bytes.Equal(filter, current.filter) {
 			reject("the filter of transaction %d: expected %x, actual %x", index, filter, current.filter)
 		}

@@ -34,10 +34,22 @@ func (t *hashTable) reset(cellCount int) {
 	clear(t.cells)
 }
 
+func (t *hashTable) getFirstCell(hash uint64) *tableCell {
+	return &t.cells[hash*hashMultiplier>>(t.shift&63)]
+}
+
+// peek returns the number that find is likely to give. It reads two cells without a branch.
+func (t *hashTable) peek(hash uint64) int32 {
+	hash *= hashMultiplier
+	cells, tag := (*[2]tableCell)(t.cells[hash>>(t.shift&63):]), tableCell(hash>>12)&^cellNumberMask
+	number := min(cells[0]^tag, cells[1]^tag)
+	return int32(number) & -int32(convertToBit(number <= cellNumberMask))
+}
+
 // find returns the cell of hash. Its number is 0 for a new hash.
 func (t *hashTable) find(hash uint64) *tableCell {
 	hash *= hashMultiplier
-	cells, tag := (*[maxProbeCount]tableCell)(t.cells[hash>>t.shift:]), tableCell(hash>>12)&^cellNumberMask
+	cells, tag := (*[maxProbeCount]tableCell)(t.cells[hash>>(t.shift&63):]), tableCell(hash>>12)&^cellNumberMask
 	for index := range cells {
 		if cell := &cells[index]; *cell == 0 {
 			*cell = tag
