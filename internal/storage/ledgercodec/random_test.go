@@ -256,7 +256,7 @@ func TestRandomLedgersRoundTrip(t *testing.T) {
 		for index := range ledgers {
 			ledgers[index] = g.generateLedger(t)
 		}
-		content, err := ledgercodec.AppendBlock(nil, network.ID(randomPassphrase), ledgers)
+		content, err := ledgercodec.AppendBlock(nil, network.ID(randomPassphrase), ledgers, nil)
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
