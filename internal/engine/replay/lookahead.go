@@ -32,6 +32,7 @@ func (s *session) fetchEntries(inputs [][]chain.Ledger) error {
 
 func (s *session) newFetch() lookahead.FetchFunc {
 	prefetch := s.closer.list.NewPrefetch(false)
+	prefetch.ExcludeLocalKeys(s.closer.list)
 	return func(ledgers []chain.Ledger) {
 		reads := &state.ReadSet{Sink: prefetch}
 		var tx envelope.Transaction
@@ -56,5 +57,6 @@ func (c *closer) pinOfferDependencies() error {
 	if err := (&state.ReadSet{Sink: prefetch}).AddBestOfferDependencies(c.state); err != nil {
 		return err
 	}
+	prefetch.ExcludeLocalKeys(c.list)
 	return prefetch.Fetch(nil)
 }

@@ -42,6 +42,12 @@ func recoverFault(previousSetting bool, err *error, verify func() error) {
 	*err = &DiskError{Path: "mapped bucket file", Err: fmt.Errorf("read failed: %v", cause)}
 }
 
+// ignoreFault is recoverFault for a read whose result is only a hint.
+func ignoreFault(previousSetting bool) {
+	debug.SetPanicOnFault(previousSetting)
+	_ = recover()
+}
+
 func verifyBuckets(buckets []*bucket) error {
 	var failures []error
 	for _, current := range buckets {

@@ -24,10 +24,7 @@ type warmLookup struct {
 // Warm brings what Get would read for ledgerKeys into the CPU's caches. It takes each step for many keys at once, so that
 // their cache misses overlap. It asks no DeepSource, and leaves malformed keys and damaged files for Get to report.
 func (l *List) Warm(ledgerKeys [][]byte) {
-	defer func(previousSetting bool) {
-		debug.SetPanicOnFault(previousSetting)
-		_ = recover()
-	}(debug.SetPanicOnFault(true))
+	defer ignoreFault(debug.SetPanicOnFault(true))
 	var buffer [warmBatchSize]warmLookup
 	for batch := range slices.Chunk(ledgerKeys, warmBatchSize) {
 		lookups := buffer[:0]
