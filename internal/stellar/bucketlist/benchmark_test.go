@@ -114,7 +114,7 @@ func BenchmarkWriteAnswer(b *testing.B) {
 		selectors := make([]selector, keyCount)
 		for position := range selectors {
 			if selectors[position] = tags[random.IntN(recordCount)]; position%4 != 0 {
-				selectors[position] ^= 3 << tagHashBits // another account, with the same parity
+				selectors[position] ^= 3 << (tagHashBits + droppedPrefixBits) // another account, with the same parity
 			}
 		}
 		slices.Sort(selectors)

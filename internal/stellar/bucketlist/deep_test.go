@@ -340,3 +340,36 @@ func TestCommitCheckpointIsTheFirstThatListsABucket(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefetchOmitsLocalKeysWithoutCausingAMiss(t *testing.T) {
+	h := newDeepHistory(t, 1, 8191, 2, 500)
+	whole, err := Restore(t.Context(), nil, h.last, *h.levels[h.last], h.fetchBucket)
+	requireNoError(t, err)
+	defer whole.Close()
+	list, source := h.restoreShallow(t, nil, h.last, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 1 << 20})
+	prefetch, keysByTag, visitedTags := list.NewPrefetch(false), map[tag][][]byte{}, map[tag]bool{}
+	prefetch.ExcludeLocalKeys(list)
+	for _, ledgerKey := range h.keys {
+		prefetch.AddKey(ledgerKey)
+		parsed, _ := parseKey(ledgerKey)
+		keysByTag[parsed.computeTag()] = append(keysByTag[parsed.computeTag()], ledgerKey)
+	}
+	requireNoError(t, prefetch.Fetch(func(entry []byte) {
+		parsed, _ := parseEntryKey(entry)
+		visitedTags[parsed.computeTag()] = true
+	}))
+	excludedCount := 0
+	for keyTag, keys := range keysByTag {
+		if _, isFetched := list.deep.remote.findCached(selector(keyTag)); visitedTags[keyTag] && !isFetched {
+			excludedCount++
+		}
+		if len(keys) == 1 { // A local key also excludes the others with its tag, which then cost a miss.
+			_, _, err := list.Get(nil, keys[0])
+			requireNoError(t, err)
+		}
+	}
+	if source.missCount != 0 || excludedCount == 0 {
+		t.Errorf("expected no miss and some local entries that are visited, actual %d misses and %d entries", source.missCount, excludedCount)
+	}
+	requireEqualReads(t, rand.New(rand.NewPCG(1, 1)), h.keys, whole, list)
+}

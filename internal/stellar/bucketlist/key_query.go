@@ -162,7 +162,7 @@ type bucketLayout struct {
 }
 
 func queryLayout(parts RemoteParts, blockIndex int64) (*bucketLayout, error) {
-	answers, err := parts.Query(encodeQuery(layoutQuery, []selector{selector(blockIndex)}), false)
+	answers, err := parts.Query(binary.LittleEndian.AppendUint64(encodeQuery(layoutQuery, nil), uint64(blockIndex)), false)
 	if err != nil {
 		return nil, wrapDeepError(err)
 	}

@@ -7,13 +7,14 @@ import (
 	"io"
 	"math"
 	"runtime/debug"
+	"slices"
 
 	"ledgersync/internal/platform/cpucache"
 )
 
-// A query asks a bucket in another process for records. It is little-endian 64-bit words: a set of
-// entry types, as one bit for each, and then selectors. The answer is the records of those types in
-// their order, and then the records of each selector, all as a bucket encodes them. key_query.go has the other kinds.
+// A query asks a bucket in another process for records. It is a little-endian 64-bit word with one bit for each of a set of entry
+// types, and then ascending short selectors, each as the uvarint of its difference from the previous one. The answer is the records
+// of those types in their order, and then those of each short selector, all as a bucket encodes them. key_query.go has the other kinds.
 const queryWordBytes = 8
 
 // selector is the tag of a key, or a tag prefix, which stands for an account's entries of one type. A tag has
@@ -27,12 +28,72 @@ func newPrefixSelector(prefix uint64) selector {
 
 func (s selector) isPrefix() bool { return computeParity(uint64(s)) != 0 }
 
+// shortSelector is a selector that has lost the low bits of its prefix and of its hash, so that it takes
+// about 4 bytes of a query. It has the layout of a tag, with the hash 0 for a prefix, and matches slightly more records.
+type shortSelector tag
+
+const (
+	droppedPrefixBits = 16
+	shortHashBits     = 11
+	shortHashMask     = 1<<shortHashBits - 1
+)
+
+func shortenPrefix(prefix uint64) uint64 { return prefix &^ (1<<droppedPrefixBits - 1) }
+
+func (s selector) shorten() shortSelector {
+	short := shortSelector(shortenPrefix(tag(s).getPrefix()) << tagHashBits)
+	if s.isPrefix() {
+		return short
+	}
+	return short | max(shortSelector(s>>1)&shortHashMask, 1) // without the parity bit
+}
+
+func (s shortSelector) getPrefix() uint64 { return tag(s).getPrefix() }
+func (s shortSelector) isPrefix() bool    { return s&shortHashMask == 0 }
+
+// pack omits the bits that are always 0.
+func (s shortSelector) pack() uint64 {
+	return s.getPrefix()>>droppedPrefixBits<<shortHashBits | uint64(s&shortHashMask)
+}
+
+func unpackSelector(packed uint64) shortSelector {
+	return shortSelector(packed>>shortHashBits<<(droppedPrefixBits+tagHashBits) | packed&shortHashMask)
+}
+
 func encodeQuery(entryTypes uint64, selectors []selector) []byte {
-	query := binary.LittleEndian.AppendUint64(make([]byte, 0, queryWordBytes*(1+len(selectors))), entryTypes)
-	for _, current := range selectors {
-		query = binary.LittleEndian.AppendUint64(query, uint64(current))
+	const typicalSelectorBytes = 5
+	packed := make([]uint64, len(selectors))
+	for index, current := range selectors {
+		packed[index] = current.shorten().pack()
+	}
+	slices.Sort(packed)
+	query := binary.LittleEndian.AppendUint64(make([]byte, 0, queryWordBytes+typicalSelectorBytes*len(selectors)), entryTypes)
+	var previous uint64
+	for _, current := range slices.Compact(packed) {
+		query = binary.AppendUvarint(query, current-previous)
+		previous = current
 	}
 	return query
+}
+
+// selectorDecoder reads the short selectors of a query.
+type selectorDecoder struct {
+	unread   []byte
+	previous uint64
+}
+
+// decodeBatch fills the capacity of batch, as far as selectors remain.
+func (d *selectorDecoder) decodeBatch(batch []shortSelector) ([]shortSelector, error) {
+	for len(d.unread) > 0 && len(batch) < cap(batch) {
+		difference, sizeBytes := binary.Uvarint(d.unread)
+		if sizeBytes <= 0 {
+			return nil, fmt.Errorf("the query ends with %d bytes that are no selector", len(d.unread))
+		}
+		d.unread = d.unread[sizeBytes:]
+		d.previous += difference
+		batch = append(batch, unpackSelector(d.previous))
+	}
+	return batch, nil
 }
 
 // lookupBatchSize bounds the lookups whose disk reads overlap.
@@ -113,16 +174,17 @@ func (a *answer) addTypeRecords(entryTypes uint64) {
 
 // addSelectedRecords takes each step for a batch of selectors, so that their cache misses and disk reads overlap.
 func (a *answer) addSelectedRecords(selectors []byte) error {
-	if len(selectors)%queryWordBytes != 0 {
-		return fmt.Errorf("the selectors have %d bytes, expected a multiple of %d", len(selectors), queryWordBytes)
-	}
-	lookups := make([]warmLookup, 0, min(len(selectors)/queryWordBytes, lookupBatchSize+warmBatchSize))
+	decoder := selectorDecoder{unread: selectors}
+	var buffer [warmBatchSize]shortSelector
+	lookups := make([]warmLookup, 0, min(len(selectors), lookupBatchSize+warmBatchSize))
 	ranges := make([]blockRange, cap(lookups))
-	for len(selectors) > 0 && a.err == nil {
-		for lookups = lookups[:0]; len(selectors) > 0 && len(lookups) < lookupBatchSize; {
-			batchBytes := min(len(selectors), warmBatchSize*queryWordBytes)
-			lookups = a.admitSelectors(lookups, selectors[:batchBytes])
-			selectors = selectors[batchBytes:]
+	for len(decoder.unread) > 0 && a.err == nil {
+		for lookups = lookups[:0]; len(decoder.unread) > 0 && len(lookups) < lookupBatchSize; {
+			batch, err := decoder.decodeBatch(buffer[:0])
+			if err != nil {
+				return err
+			}
+			lookups = a.admitSelectors(lookups, batch)
 		}
 		locateRecords(lookups)
 		for index := range lookups {
@@ -138,18 +200,17 @@ func (a *answer) addSelectedRecords(selectors []byte) error {
 }
 
 // admitSelectors appends a lookup for each of at most warmBatchSize selectors that the filters admit.
-func (a *answer) admitSelectors(lookups []warmLookup, selectors []byte) []warmLookup {
+func (a *answer) admitSelectors(lookups []warmLookup, selectors []shortSelector) []warmLookup {
 	var words [warmBatchSize]*uint64
 	var masks [warmBatchSize]uint64
-	count := len(selectors) / queryWordBytes
-	for index := range count {
-		asked := tag(binary.LittleEndian.Uint64(selectors[index*queryWordBytes:]))
-		hash := computeFilterHash(asked)
+	count := len(selectors)
+	for index, asked := range selectors {
+		hash := computeFilterHash(tag(asked))
 		masks[index] = hash.mask
 		a.partitionHint = a.findPartition(asked.getPrefix(), a.partitionHint)
 		if a.partitionHint == len(a.partitions) {
 			words[index] = &rejectingWord
-		} else if found := a.partitions[a.partitionHint].getSelectorFilter(selector(asked)); len(found) > 0 {
+		} else if found := a.partitions[a.partitionHint].getSelectorFilter(asked); len(found) > 0 {
 			words[index] = found.getWord(hash)
 		} else {
 			words[index] = &admittingWord
@@ -160,7 +221,7 @@ func (a *answer) admitSelectors(lookups []warmLookup, selectors []byte) []warmLo
 	}
 	for index, word := range words[:count] {
 		if *word&masks[index] == masks[index] {
-			lookups = append(lookups, warmLookup{tag: tag(binary.LittleEndian.Uint64(selectors[index*queryWordBytes:])), source: &a.blocks})
+			lookups = append(lookups, warmLookup{tag: tag(selectors[index]), source: &a.blocks})
 		}
 	}
 	return lookups
@@ -183,11 +244,11 @@ func (a *answer) addLocatedRecords(lookups []warmLookup, ranges []blockRange) {
 		cpucache.LoadBytes(a.file.lookupMapping[start:end])
 	}
 	for index := range lookups {
-		asked := lookups[index].tag
+		asked := shortSelector(lookups[index].tag)
 		a.visitBlocks(ranges[index], func(current record, _ int) bool {
 			parsed := current.getKey()
-			prefix := parsed.computePrefix()
-			if prefix == asked.getPrefix() && (selector(asked).isPrefix() || parsed.computeTag() == asked) {
+			prefix := shortenPrefix(parsed.computePrefix())
+			if prefix == asked.getPrefix() && (asked.isPrefix() || selector(parsed.computeTag()).shorten() == asked) {
 				a.addRecord(current)
 			}
 			return prefix <= asked.getPrefix()

@@ -36,7 +36,7 @@ type filterPartition struct {
 }
 
 // blockIndex locates the records of a ServedBucket. It is in anonymous memory, so a lookup reads only the block that may
-// have its key, and a damaged file cannot hide a record.
+// have its key, and a damaged file cannot hide a record. Its prefixes are those of shortenPrefix.
 type blockIndex struct {
 	// blocks has only an index. Each slot has the prefix of a block's last record, and the block's offset and checksum.
 	blocks     bucket
@@ -64,8 +64,8 @@ func (x *blockIndex) findPartition(prefix uint64, hint int) int {
 }
 
 // getSelectorFilter returns the filter that has asked, if the bucket has a record for it. It is empty if no single filter can tell.
-func (p *filterPartition) getSelectorFilter(asked selector) filter {
-	prefix := tag(asked).getPrefix()
+func (p *filterPartition) getSelectorFilter(asked shortSelector) filter {
+	prefix := asked.getPrefix()
 	entryType := xdr.LedgerEntryType(prefix >> tagFieldBits)
 	if prefix == p.lastPrefix || needsKeyQuery(entryType) || asked.isPrefix() && scannedTypes&(1<<entryType) == 0 {
 		return nil
@@ -84,11 +84,11 @@ func (x *blockIndex) findPrefixEnd(first int, prefix uint64) int {
 
 // findKeyBlocks returns the blocks, from first up to end, that may have target.
 func (x *blockIndex) findKeyBlocks(target key) (first, end int) {
-	prefix := target.computePrefix()
+	prefix := shortenPrefix(target.computePrefix())
 	first = x.blocks.findPrefix(prefix)
 	if !needsKeyQuery(target.entryType) {
-		asked := target.computeTag()
-		if first < x.getBlockCount() && !x.getPartition(first).getSelectorFilter(selector(asked)).mayContain(computeFilterHash(asked)) {
+		asked := selector(target.computeTag()).shorten()
+		if first < x.getBlockCount() && !x.getPartition(first).getSelectorFilter(asked).mayContain(computeFilterHash(tag(asked))) {
 			return first, first
 		}
 		return first, x.findPrefixEnd(first, prefix)
@@ -107,12 +107,12 @@ func (x *blockIndex) getPartition(block int) *filterPartition {
 	return &x.partitions[sort.Search(len(x.partitions), func(index int) bool { return x.partitions[index].endBlock > block })]
 }
 
-// computeFilterValue returns what the filters have for k. The tags of one contract's entries differ in only 15 bits.
+// computeFilterValue returns what the filters have for k. The tags of one contract's entries differ in only a few bits.
 func (k key) computeFilterValue() tag {
 	if needsKeyQuery(k.entryType) {
 		return tag(xxhash.Sum64(k.fields))
 	}
-	return k.computeTag()
+	return tag(selector(k.computeTag()).shorten())
 }
 
 // blockIndexBuilder indexes a bucket while it arrives.
@@ -177,7 +177,7 @@ func (b *blockIndexBuilder) addRecords(data []byte) []byte {
 			b.err = fmt.Errorf("offset %d: %w", b.offset, err)
 			return nil
 		}
-		prefix := parsed.computePrefix()
+		prefix := shortenPrefix(parsed.computePrefix())
 		if b.isBlockFull() {
 			updateChecksum()
 			b.finishBlock(prefix == b.lastPrefix)
@@ -211,7 +211,7 @@ func (b *blockIndexBuilder) isBlockFull() bool {
 func (b *blockIndexBuilder) addKey(added key, prefix uint64) {
 	b.filterValues = append(b.filterValues, added.computeFilterValue())
 	if scannedTypes&(1<<added.entryType) != 0 && prefix != b.lastPrefix {
-		b.filterValues = append(b.filterValues, tag(newPrefixSelector(prefix)))
+		b.filterValues = append(b.filterValues, tag(prefix<<tagHashBits))
 	}
 	b.lastPrefix = prefix
 	b.lastKey = b.lastKey[:0]

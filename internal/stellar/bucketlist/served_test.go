@@ -61,13 +61,13 @@ func TestServedBucketAnswersAsAScanOfItsRecords(t *testing.T) {
 	if len(served.partitions) < 3 {
 		t.Fatalf("expected at least 3 filter partitions, actual %d", len(served.partitions))
 	}
-	recordsBySelector, recordsByKey := map[selector][]byte{}, map[string]locatedRecord{}
+	recordsBySelector, recordsByKey := map[shortSelector][]byte{}, map[string]locatedRecord{}
 	var expectedAnswer []byte
 	_, offset := parseMetadata(content)
 	visitRecords(content[offset:], func(current record) bool {
 		parsed := current.getKey()
 		for _, asked := range []selector{selector(parsed.computeTag()), newPrefixSelector(parsed.computePrefix())} {
-			recordsBySelector[asked] = append(recordsBySelector[asked], current...)
+			recordsBySelector[asked.shorten()] = append(recordsBySelector[asked.shorten()], current...)
 		}
 		if parsed.entryType == xdr.LedgerEntryTypeData {
 			expectedAnswer = append(expectedAnswer, current...)
@@ -76,8 +76,13 @@ func TestServedBucketAnswersAsAScanOfItsRecords(t *testing.T) {
 		offset += len(current)
 		return true
 	})
-	selectors = slices.Compact(slices.Sorted(slices.Values(append(selectors, 0, 1<<64-1))))
+	selectors = append(selectors, 0, 1<<64-1)
+	var shortSelectors []shortSelector
 	for _, asked := range selectors {
+		shortSelectors = append(shortSelectors, asked.shorten())
+	}
+	slices.Sort(shortSelectors)
+	for _, asked := range slices.Compact(shortSelectors) {
 		expectedAnswer = append(expectedAnswer, recordsBySelector[asked]...)
 	}
 	var actual bytes.Buffer
