@@ -22,6 +22,9 @@ type LookupReport struct {
 	Misses    int64 `json:"misses"`
 	Retries   int64 `json:"retries"`
 	Fallbacks int64 `json:"fallbacks"`
+	// SentBytes is the size of the requests, and ReceivedBytes that of the compressed replies.
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
 }
 
 // addCounters adds the integer series of process to counters, by their names with labels. A process that does not answer adds none.
@@ -47,6 +50,8 @@ func (i *injector) countLookups() *LookupReport {
 	return &LookupReport{
 		Rounds: counters[prefix+`lookup_seconds_count{kind="prefetch"}`] + missCount, Misses: missCount,
 		Retries: counters[prefix+"lookup_retries_total"], Fallbacks: counters[prefix+"whole_snapshot_fallbacks_total"],
+		SentBytes:     counters[prefix+`lookup_bytes_total{direction="sent"}`],
+		ReceivedBytes: counters[prefix+`lookup_bytes_total{direction="received"}`],
 	}
 }
 
