@@ -2,7 +2,6 @@ package bucketlist
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -64,13 +63,9 @@ type bucketFile struct {
 	superseded atomic.Bool
 	// isMergeOutput makes that apply at any size. A long chunk writes thousands that no snapshot will name.
 	isMergeOutput bool
-	// temporaryPath is set for the file of a ServedBucket, which has only the content and no mapping but lookupMapping.
-	temporaryPath string
 }
 
-func (f *bucketFile) getPath() string {
-	return cmp.Or(f.temporaryPath, f.directory.getBucketPath(f.footer.Hash))
-}
+func (f *bucketFile) getPath() string { return f.directory.getBucketPath(f.footer.Hash) }
 
 // readFooter reads and checks the footer of the file for f.footer.Hash.
 func (f *bucketFile) readFooter() error {

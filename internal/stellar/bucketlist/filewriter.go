@@ -183,14 +183,8 @@ func (w *fileWriter) publish(hash chain.Hash) (*bucket, error) {
 		return nil, w.err
 	}
 	file := &bucketFile{directory: w.directory, handle: w.handle, footer: w.footer}
-	// If the temporary file was deleted, the open handle still serves this process.
-	if w.handle.IsAt(w.handle.Name()) {
-		// A merge often gives a bucket that another process has fetched. Replacing that
-		// file by the rename would make ext4 write this one to the disk.
-		_ = w.directory.options.FS.Remove(file.getPath())
-		if err := w.directory.options.FS.Rename(w.handle.Name(), file.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, newDiskError(file.getPath(), err)
-		}
+	if err := w.renameTo(file.getPath()); err != nil {
+		return nil, err
 	}
 	_ = w.handle.TryLock(false) // without the lock the file is merely evictable
 	result, err := file.mapBucket()
@@ -198,6 +192,20 @@ func (w *fileWriter) publish(hash chain.Hash) (*bucket, error) {
 		w.handle = nil
 	}
 	return result, err
+}
+
+// renameTo gives the file its final path. If it was deleted, the open handle still serves this process.
+func (w *fileWriter) renameTo(path string) error {
+	if !w.handle.IsAt(w.handle.Name()) {
+		return nil
+	}
+	// A merge often gives a bucket that another process has fetched. Replacing that
+	// file by the rename would make ext4 write this one to the disk.
+	_ = w.directory.options.FS.Remove(path)
+	if err := w.directory.options.FS.Rename(w.handle.Name(), path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return newDiskError(path, err)
+	}
+	return nil
 }
 
 // close removes the file unless it was published.

@@ -23,7 +23,7 @@ const (
 // to one process. It implements chain.Bucket. Its methods report a damaged file as a *DiskError, and discard it.
 type ServedBucket struct {
 	*blockIndex
-	file           *bucketFile
+	file           *bucketFile // without an index, and with only its lookupMapping
 	version        uint32
 	referenceCount atomic.Int32
 	// coldCountdown is positive while the file may exceed the page cache.
@@ -31,6 +31,7 @@ type ServedBucket struct {
 }
 
 // LoadServed returns the bucket with hash, which is not zero. It reads, writes and indexes the content on one goroutine each.
+// No list may use d, since it could not open the file.
 func (d *Directory) LoadServed(ctx context.Context, hash chain.Hash, fetch FetchFunc) (*ServedBucket, error) {
 	writer, err := d.createMergeFile()
 	if err != nil {
@@ -59,9 +60,13 @@ func (d *Directory) LoadServed(ctx context.Context, hash chain.Hash, fetch Fetch
 	if err := builder.finish(); err != nil {
 		return nil, err
 	}
-	file := &bucketFile{directory: d, handle: writer.handle, footer: writer.footer, temporaryPath: writer.handle.Name()}
+	file := &bucketFile{directory: d, handle: writer.handle, footer: writer.footer}
 	file.footer.Hash = hash
 	if file.lookupMapping, err = mapFile(file.handle, file.footer.ContentSize); err != nil {
+		return nil, err
+	}
+	if err := writer.renameTo(file.getPath()); err != nil {
+		file.unmap()
 		return nil, err
 	}
 	file.handle.DisableReadAhead(file.lookupMapping)
