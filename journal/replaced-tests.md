@@ -67,6 +67,17 @@ Without `-strict`, the simulator's campaign only notes a fault that did not fire
 | The drain of last copies | No defect. If two removals commit together and only those two stores have a ledger, one of them stays; that case was read, not run. Disabling `isNeededAgain` fails its test |
 | `clone_rows.go` | No defect was reproduced. A restored node without a mirror kept following through kills of its coordinator. `HasStored` is keyed by range, not by receipt, so a copy that the first release cloned counts as proven if this leader has cloned that range again |
 
+### Sources of a lease
+
+Another model, which wrote none of them, compared these with their versions at `0f5b07f0`. It read them, and planted no defect.
+
+| Change | Verdict |
+|---|---|
+| `TestFailureWithOutdatedCloneInputIsRetriedOnce` and `TestBlockIsProvisionalOnceASourceHasTheFailedCommittedCheckpoint` became tests of `RetryBlocks` and a table of `cloneInput.extends` | As strict in each half: both orders, one retry and no second, and the cases that must cause none. One expectation is reversed: a source that newly has the first ledger of the range, but not its whole checkpoint, now causes a retry. The call in `workerSet.schedule` that joins the halves has no unit test |
+| `TestOutageAtTheStartOfARetryConfirmsAStaleBlock` | As strict. It also requires work while the block is unconfirmed |
+| A hung network endpoint is given up after 60 s instead of 6 | A changed promise, stated in the changelog. The time is still exact, and a new case keeps 6 s for a probe |
+| The harness repeats the reads of a probe | Only where a test sets `failsAtRandom`; the other tests are unchanged |
+
 ### Settings with real processes
 
 | Promise | Runs | Result |

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // idleShare is the part of a cap that is divided equally, so that an idle process can start a request and show its demand.
-const idleShare = 0.04
+const idleShare = 0.01
 
 // divideCap returns a share of limit for each demand. They sum to limit. Each process gets its
 // demand or as much as any other, and what nobody demands is divided equally.
@@ -42,15 +43,24 @@ func sumBandwidthCaps(mirrors []protocol.MirrorConfig) (bytesPerSecond float64) 
 	return bytesPerSecond
 }
 
+// sourceShare is the part of one process in the caps of a source.
+type sourceShare struct {
+	mbitPerSecond float64
+	requestCount  int
+}
+
 // fetcher is a process that has a share of the sources' caps.
 type fetcher struct {
 	*session
 	name string // in mirrorUse
 }
 
-// shareBandwidth divides each max_mbit_s by the latest demands, once in a heartbeat and whenever a process has connected.
+// shareBandwidth divides each max_mbit_s and max_cluster_concurrency by the latest
+// demands, once in a heartbeat and whenever a process has connected or got a lease.
 func (l *leader) shareBandwidth(now time.Time) {
-	isCapped := func(config protocol.MirrorConfig) bool { return config.MaxMbitPerSecond > 0 }
+	isCapped := func(config protocol.MirrorConfig) bool {
+		return config.MaxMbitPerSecond > 0 || config.MaxClusterConcurrency > 0
+	}
 	if !slices.ContainsFunc(l.settings.Mirrors, isCapped) && !slices.ContainsFunc(l.settings.MetaSources, isCapped) {
 		return
 	}
@@ -64,17 +74,19 @@ func (l *leader) shareBandwidth(now time.Time) {
 			fetchers = append(fetchers, fetcher{&l.stores.sessions[name].session, storePrefix + name})
 		}
 	}
-	isOutdated := func(f fetcher) bool { return f.sharedSettings != l.settings }
+	isOutdated := func(f fetcher) bool { return f.sharedSettings != l.settings || f.leaseTime.After(l.shareTime) }
 	if now.Sub(l.shareTime) < protocol.HeartbeatInterval && !slices.ContainsFunc(fetchers, isOutdated) {
 		return
 	}
 	l.shareTime = now
-	shares := make([]map[string]float64, len(fetchers))
+	shares := make([]map[string]sourceShare, len(fetchers))
 	for index := range shares {
-		shares[index] = map[string]float64{}
+		shares[index] = map[string]sourceShare{}
 	}
-	l.mirrorUse.addShares(shares, fetchers, l.settings.Mirrors)
-	l.mirrorUse.addShares(shares, fetchers[:workerCount], l.settings.MetaSources)
+	l.mirrorUse.addShares(now, shares, fetchers, l.settings.Mirrors)
+	l.mirrorUse.addShares(now, shares, fetchers[:workerCount], l.settings.MetaSources)
+	l.mirrorUse.addRequestShares(now, shares, fetchers, l.settings.Mirrors)
+	l.mirrorUse.addRequestShares(now, shares, fetchers[:workerCount], l.settings.MetaSources)
 	for index, f := range fetchers {
 		f.sharedSettings = l.settings
 		if !maps.Equal(f.shares, shares[index]) {
@@ -86,7 +98,7 @@ func (l *leader) shareBandwidth(now time.Time) {
 }
 
 // addShares sets, by URL, the share of each of fetchers in each capped source.
-func (u *mirrorUse) addShares(shares []map[string]float64, fetchers []fetcher, sources []protocol.MirrorConfig) {
+func (u *mirrorUse) addShares(now time.Time, shares []map[string]sourceShare, fetchers []fetcher, sources []protocol.MirrorConfig) {
 	demands := make([]float64, len(fetchers))
 	for _, source := range sources {
 		if source.MaxMbitPerSecond == 0 {
@@ -95,21 +107,27 @@ func (u *mirrorUse) addShares(shares []map[string]float64, fetchers []fetcher, s
 		name := getMirrorName(source.URL)
 		for index, f := range fetchers {
 			demands[index] = u.last[statsKey{f.name, name}].DemandMbitPerSecond
+			if now.Sub(f.leaseTime) < 2*protocol.HeartbeatInterval { // It cannot have reported the demand of its new lease.
+				demands[index] = math.MaxFloat32
+			}
 		}
 		for index, share := range divideCap(source.MaxMbitPerSecond, demands) {
-			shares[index][source.URL] = share
+			shares[index][source.URL] = sourceShare{mbitPerSecond: share}
 		}
 	}
 }
 
-// applyShares returns settings with the caps of the session's process. Until it has a share, it gets a negligible one.
+// applyShares returns settings with the caps of the session's process. Until it has a share, it gets a negligible
+// one of the bandwidth, and no request.
 func (s *session) applyShares(settings protocol.Settings) *protocol.Settings {
 	const initialShare = 1e-4
 	for _, sources := range []*[]protocol.MirrorConfig{&settings.Mirrors, &settings.MetaSources} {
 		*sources = slices.Clone(*sources)
 		for index, source := range *sources {
+			share := s.shares[source.URL]
+			(*sources)[index].WithheldRequestCount = max(source.MaxClusterConcurrency-share.requestCount, 0)
 			if source.MaxMbitPerSecond > 0 {
-				(*sources)[index].MaxMbitPerSecond = cmp.Or(s.shares[source.URL], initialShare*source.MaxMbitPerSecond)
+				(*sources)[index].MaxMbitPerSecond = cmp.Or(share.mbitPerSecond, initialShare*source.MaxMbitPerSecond)
 			}
 		}
 	}

@@ -28,6 +28,7 @@ func (l *leader) listProvenance(limit int) []chain.Provenance {
 func checkRestoredMetaSource(source, requested protocol.MirrorConfig) error {
 	hasSameURL := requested.URL == source.URL || mirror.IsName(requested.URL)
 	hasSameCaps := cmp.Or(requested.MaxConcurrency, source.MaxConcurrency) == source.MaxConcurrency &&
+		cmp.Or(requested.MaxClusterConcurrency, source.MaxClusterConcurrency) == source.MaxClusterConcurrency &&
 		cmp.Or(requested.MaxMbitPerSecond, source.MaxMbitPerSecond) == source.MaxMbitPerSecond
 	if hasSameURL && hasSameCaps {
 		return nil

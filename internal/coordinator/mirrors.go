@@ -161,6 +161,7 @@ func (u *mirrorUse) listStatus(mirrors []protocol.MirrorConfig) []protocol.Mirro
 			list[i].FailingSince = total.failingSince
 		}
 		list[i].MaxConcurrency, list[i].MaxMbitPerSecond = config.MaxConcurrency, config.MaxMbitPerSecond
+		list[i].MaxClusterConcurrency = config.MaxClusterConcurrency
 		list[i].URL, list[i].RejectedFiles = name, append([]protocol.RejectedFile{}, list[i].RejectedFiles...)
 	}
 	return list

@@ -71,9 +71,11 @@ type session struct {
 	zone  string
 
 	// shares holds, by URL, the process's part of each cap of sharedSettings.
-	shares         map[string]float64
+	shares         map[string]sourceShare
 	sharedSettings *protocol.Settings
 	hasNewShares   bool
+	// leaseTime is when the process last got a new lease.
+	leaseTime time.Time
 
 	sentSettings  *protocol.Settings
 	sentStoreList []protocol.StoreInfo

@@ -232,6 +232,9 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 			action.Lease.StitchedDigests = stitched.SelectDigests(action.Lease.Range)
 			action.Lease.StitchedFingerprints = stitched.SelectFingerprints(action.Lease.Range)
 			s.addCloneFields(&action.Lease)
+			if action.IsNew {
+				w.leaseTime = now
+			}
 			w.pending.Leases, w.noWorkLeft = append(w.pending.Leases, action.Lease), false
 		}
 		w.wake.Notify()

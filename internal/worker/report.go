@@ -88,7 +88,7 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 		report.RetainedLedger = w.retained.ledger
 	}
 	hasDemand := slices.ContainsFunc(slices.Concat(stats, r.mirrorStats), func(current protocol.MirrorStats) bool {
-		return current.DemandMbitPerSecond > 0
+		return current.DemandMbitPerSecond > 0 || current.RequestUse != protocol.RequestUse{}
 	})
 	isDue := report.Leaving || hasDemand || hasNewRejection || time.Since(r.mirrorStatsTime) >= mirrorStatsInterval
 	if len(report.Results) > 0 || isDue && !reflect.DeepEqual(stats, r.mirrorStats) {

@@ -96,6 +96,7 @@ func TestApplyNamesTheInvalidKey(t *testing.T) {
 func TestParseMirror(t *testing.T) {
 	for text, expected := range map[string]protocol.MirrorConfig{
 		" https://user:key@a.example/prefix/ ":              {URL: "https://user:key@a.example/prefix/"},
+		"http://a.example#max_cluster_concurrency=200":      {URL: "http://a.example", MaxClusterConcurrency: 200},
 		"http://a.example#max_concurrency=8&max_mbit_s=2.5": {URL: "http://a.example", MaxConcurrency: 8, MaxMbitPerSecond: 2.5},
 		"/srv/my archive#1":                                 {URL: "file:///srv/my%20archive%231"},
 	} {

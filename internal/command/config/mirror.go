@@ -27,12 +27,13 @@ const (
 )
 
 const (
-	concurrencyKey = "max_concurrency"
-	bandwidthKey   = "max_mbit_s"
-	bucketSizeKey  = "max_bucket_mb"
-	trustedKey     = "trusted"
-	batchKey       = "ledgers_per_batch"
-	partitionKey   = "batches_per_partition"
+	concurrencyKey        = "max_concurrency"
+	clusterConcurrencyKey = "max_cluster_concurrency"
+	bandwidthKey          = "max_mbit_s"
+	bucketSizeKey         = "max_bucket_mb"
+	trustedKey            = "trusted"
+	batchKey              = "ledgers_per_batch"
+	partitionKey          = "batches_per_partition"
 )
 
 // suffixPattern splits a source at the last # that starts an option. A path may contain other ones.
@@ -64,11 +65,11 @@ func parseSource(text string, isMetaSource bool) (protocol.MirrorConfig, error) 
 			continue
 		}
 		if isMetaSource {
-			return parsed, fmt.Errorf("option %.60q is invalid, expected %s=true, %s=COUNT, %s=RATE, %s=COUNT or %s=COUNT",
-				pair, trustedKey, concurrencyKey, bandwidthKey, batchKey, partitionKey)
+			return parsed, fmt.Errorf("option %.60q is invalid, expected %s=true, %s=COUNT, %s=COUNT, %s=RATE, %s=COUNT or %s=COUNT",
+				pair, trustedKey, clusterConcurrencyKey, concurrencyKey, bandwidthKey, batchKey, partitionKey)
 		}
-		return parsed, fmt.Errorf("cap %.60q is invalid, expected %s=COUNT or %s=RATE with a positive number, or %s=COUNT up to %d",
-			pair, concurrencyKey, bandwidthKey, bucketSizeKey, archive.MaxBucketBytes>>20)
+		return parsed, fmt.Errorf("cap %.60q is invalid, expected %s=COUNT, %s=COUNT or %s=RATE with a positive number, or %s=COUNT up to %d",
+			pair, clusterConcurrencyKey, concurrencyKey, bandwidthKey, bucketSizeKey, archive.MaxBucketBytes>>20)
 	}
 	if err := sep54.NewLayout(parsed.LedgersPerBatch, parsed.BatchesPerPartition).Validate(); err != nil {
 		return parsed, fmt.Errorf("%s and %s: %w", batchKey, partitionKey, err)
@@ -91,6 +92,9 @@ func applyOption(config *protocol.MirrorConfig, pair string, isMetaSource bool) 
 		return isMetaSource && isCount
 	case concurrencyKey:
 		config.MaxConcurrency = int(number)
+		return isCount
+	case clusterConcurrencyKey:
+		config.MaxClusterConcurrency = int(number)
 		return isCount
 	case bandwidthKey:
 		config.MaxMbitPerSecond = number
@@ -131,6 +135,9 @@ func formatMirror(config protocol.MirrorConfig) string {
 	if config.MaxConcurrency > 0 {
 		caps = append(caps, concurrencyKey+"="+strconv.Itoa(config.MaxConcurrency))
 	}
+	if config.MaxClusterConcurrency > 0 {
+		caps = append(caps, clusterConcurrencyKey+"="+strconv.Itoa(config.MaxClusterConcurrency))
+	}
 	if config.MaxMbitPerSecond > 0 {
 		caps = append(caps, bandwidthKey+"="+strconv.FormatFloat(config.MaxMbitPerSecond, 'f', -1, 64))
 	}
@@ -162,7 +169,7 @@ func formatMirrorTable(name string, table map[string]any) (string, error) {
 	for _, key := range slices.Sorted(maps.Keys(table)) {
 		switch key {
 		case "url":
-		case concurrencyKey, bandwidthKey, bucketSizeKey, trustedKey, batchKey, partitionKey:
+		case concurrencyKey, clusterConcurrencyKey, bandwidthKey, bucketSizeKey, trustedKey, batchKey, partitionKey:
 			caps = append(caps, fmt.Sprint(key, "=", table[key]))
 		default:
 			return "", fmt.Errorf("unknown keys: %q", name+"."+key)

@@ -60,6 +60,9 @@ func formatCaps(mirror protocol.MirrorStatus) string {
 	if mirror.MaxConcurrency > 0 {
 		caps = append(caps, fmt.Sprintf("%d requests", mirror.MaxConcurrency))
 	}
+	if mirror.MaxClusterConcurrency > 0 {
+		caps = append(caps, fmt.Sprintf("%d requests in all", mirror.MaxClusterConcurrency))
+	}
 	return cmp.Or(strings.Join(caps, ", "), "-")
 }
 

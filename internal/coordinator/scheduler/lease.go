@@ -111,7 +111,7 @@ func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease)
 	if message.Kind != protocol.LeaseWalk {
 		w.retainedLedger = 0
 	}
-	s.actions = append(s.actions, Action{Worker: w.name, Lease: message})
+	s.actions = append(s.actions, Action{Worker: w.name, Lease: message, IsNew: true})
 	return l
 }
 

@@ -20,28 +20,31 @@ const (
 // each further one spends a part of it on a snapshot. The zero value limits nothing.
 type mirrorCap struct {
 	bytesPerSecond float64
-	chunkLimit     int
+	// chunkLimit is 0 while the cap is reached, so that no chunk is split.
+	chunkLimit int
 	// The present measurement began at startTime, when startBytes had been fetched.
 	startTime  time.Time
 	startBytes uint64
 }
 
 // SetMirrorCap records the sum of the mirrors' caps, or 0 if one has none, and the bytes that all processes have fetched.
-// The limit on the chunks doubles after each capInterval in which it was reached and the cap was not.
 func (s *Scheduler) SetMirrorCap(now time.Time, bytesPerSecond float64, fetchedBytes uint64) {
 	c, elapsed := &s.mirrorCap, now.Sub(s.mirrorCap.startTime)
-	switch {
-	case bytesPerSecond != c.bytesPerSecond:
-		c.bytesPerSecond = bytesPerSecond
-		c.chunkLimit = int(min(max(math.Ceil(bytesPerSecond/(initialWorkRate*inputBytesPerOperation)), minChunkLimit), math.MaxInt32))
-	case s.countAllowedChunks(now) > 0:
-	case elapsed < capInterval:
+	if bytesPerSecond == c.bytesPerSecond && elapsed < capInterval {
 		return
-	case float64(fetchedBytes)-float64(c.startBytes) < saturatedShare*bytesPerSecond*elapsed.Seconds():
-		c.chunkLimit *= 2
 	}
-	c.startTime = now
-	c.startBytes = fetchedBytes
+	chunkLimit := max(bytesPerSecond/(initialWorkRate*inputBytesPerOperation), minChunkLimit)
+	if bytesPerSecond == c.bytesPerSecond && bytesPerSecond > 0 {
+		usedShare := (float64(fetchedBytes) - float64(c.startBytes)) / elapsed.Seconds() / bytesPerSecond
+		// The count that would use the whole cap, but at most twice the present one.
+		chunkLimit = max(chunkLimit, float64(s.countFetchingChunks(now))/max(usedShare, 0.5))
+		if usedShare >= saturatedShare {
+			chunkLimit = 0
+		}
+	}
+	*c = mirrorCap{
+		bytesPerSecond: bytesPerSecond, chunkLimit: int(min(math.Ceil(chunkLimit), math.MaxInt32)), startTime: now, startBytes: fetchedBytes,
+	}
 }
 
 // countAllowedChunks returns how many more chunks may start by a split. It may be negative.
@@ -49,10 +52,13 @@ func (s *Scheduler) countAllowedChunks(now time.Time) int {
 	if s.mirrorCap.bytesPerSecond == 0 {
 		return math.MaxInt
 	}
-	count := s.mirrorCap.chunkLimit
+	return s.mirrorCap.chunkLimit - s.countFetchingChunks(now)
+}
+
+func (s *Scheduler) countFetchingChunks(now time.Time) (count int) {
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
 		if !l.isStalled(now) && !l.isRetry && !l.isDraining {
-			count--
+			count++
 		}
 	}
 	return count

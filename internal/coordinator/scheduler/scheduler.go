@@ -44,6 +44,8 @@ type Action struct {
 	Worker string
 	Lease  protocol.Lease
 	Cancel bool
+	// IsNew is true if Lease starts a chunk, a walk or a follower.
+	IsNew bool
 }
 
 // segment is the state of one aligned range.

@@ -49,11 +49,11 @@ func findSourceKey(tx *envelope.Transaction, candidate envelope.Signature) *[32]
 	}
 	hasHint := func(id *envelope.AccountID) bool { return binary.BigEndian.Uint32(id[len(id)-4:]) == candidate.Hint }
 	if hasHint(tx.Source) {
-		return (*[32]byte)(tx.Source)
+		return tx.Source
 	}
 	for index := range tx.Operations {
 		if source := tx.Operations[index].Source; hasHint(source) {
-			return (*[32]byte)(source)
+			return source
 		}
 	}
 	return nil

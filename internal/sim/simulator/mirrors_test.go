@@ -46,6 +46,8 @@ type mirrorCase struct {
 	transientTimeout time.Duration
 	// maxMbitPerSecond, unless it is 0, caps the mirror for cappedWorkerCount workers. They must use most of it, and no more.
 	maxMbitPerSecond float64
+	// maxClusterConcurrency, unless it is 0, caps the requests of cappedWorkerCount workers. The mirror must refuse none.
+	maxClusterConcurrency int
 
 	expectedFaults []scenario.FaultKind // each must fire
 	// rejecting and failing are the indexes of the mirrors for which status must name a
@@ -89,6 +91,7 @@ func listMirrorCases() map[string]mirrorCase {
 			failing:        []int{0},
 		},
 		"bandwidth_cap":    {mirrors: []scenario.Mirror{{}}, maxMbitPerSecond: 2},
+		"request_cap":      {mirrors: []scenario.Mirror{{LatencyMilliseconds: 50, MaxConcurrentRequests: 6}}, maxClusterConcurrency: 6},
 		"all_down_for_60s": {mirrors: []scenario.Mirror{down, down}, failing: []int{0, 1}},
 		"cached_404_of_the_newest_checkpoint": {
 			mirrors: []scenario.Mirror{cached, cached}, rejecting: []int{0, 1}, expectedFaults: []scenario.FaultKind{mirrorserver.CounterCached404},
@@ -192,6 +195,10 @@ func TestMirrorChild(t *testing.T) {
 		options.MirrorOptions = fmt.Sprint("#max_mbit_s=", test.maxMbitPerSecond)
 		options.Scenario.Cluster.Workers = cappedWorkerCount
 	}
+	if test.maxClusterConcurrency > 0 {
+		options.MirrorOptions = fmt.Sprint("#max_cluster_concurrency=", test.maxClusterConcurrency)
+		options.Scenario.Cluster.Workers = cappedWorkerCount
+	}
 	log := &haltDetector{Writer: os.Stderr}
 	Run(t, options, log, func(ctx context.Context, options runner.Options) {
 		report, err := runner.Run(ctx, options)
@@ -246,6 +253,9 @@ func (c mirrorCase) checkRun(report *runner.Report, status *protocol.Status, has
 		if !slices.ContainsFunc(report.FaultsFired, func(fault runner.FiredFault) bool { return fault.Action == string(kind) }) {
 			failures = append(failures, fmt.Errorf("expected the fault %s, actual %+v", kind, report.FaultsFired))
 		}
+	}
+	if c.maxClusterConcurrency > 0 && status.Mirrors[0].TransientErrors > 0 {
+		failures = append(failures, fmt.Errorf("expected no refusal by the mirror, actual %+v", status.Mirrors[0]))
 	}
 	if c.maxMbitPerSecond > 0 {
 		share := 8e-6 * float64(status.Mirrors[0].BytesFetched) / *report.SecondsToSynced / c.maxMbitPerSecond

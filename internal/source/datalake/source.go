@@ -127,6 +127,7 @@ func (s *Source) Configure(settings Settings) error {
 
 func withoutCaps(config protocol.MirrorConfig) protocol.MirrorConfig {
 	config.MaxConcurrency, config.MaxMbitPerSecond = 0, 0
+	config.MaxClusterConcurrency, config.WithheldRequestCount = 0, 0
 	return config
 }
 

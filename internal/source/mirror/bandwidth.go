@@ -70,10 +70,28 @@ func (t *transfer) waitForBandwidth(sizeBytes int) {
 		if !reservation.OK() { // The burst has just been lowered.
 			continue
 		}
-		if !t.throttle(reservation.Delay()) {
+		if !t.waitForReservation(reservation.Delay()) {
 			return
 		}
 		limiter.addBytes(count)
 		sizeBytes -= count
+	}
+}
+
+// waitForReservation waits for a delay that was computed at the present share, and ends sooner if the share
+// grows. One read at the share of an idle process can take seconds. It reports whether t is still active.
+func (t *transfer) waitForReservation(delay time.Duration) bool {
+	limiter := &t.mirror.bandwidth
+	for appliedLimit := limiter.Limit(); ; {
+		step := min(delay, toDuration(limiterBurstSeconds))
+		isActive := t.throttle(step)
+		delay -= step
+		if limit := limiter.Limit(); limit > appliedLimit {
+			delay = time.Duration(float64(delay) * float64(appliedLimit/limit))
+			appliedLimit = limit
+		}
+		if !isActive || delay <= 0 {
+			return isActive
+		}
 	}
 }

@@ -145,6 +145,9 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 			return err
 		}
 	}
+	if f.waitsForShare(now) { // A copy of the lease would wait as long.
+		activity.GetObserver(ctx)()
+	}
 	if needsAttempt {
 		f.joinQueue()
 	} else {

@@ -43,7 +43,8 @@ func IsName(text string) bool {
 
 // IsCapChange reports whether config is only a mirror's name with caps, so that a known mirror keeps its credentials.
 func IsCapChange(config protocol.MirrorConfig) bool {
-	return IsName(config.URL) && (config.MaxConcurrency != 0 || config.MaxMbitPerSecond != 0 || config.MaxBucketMiB != 0)
+	hasRequestCap := config.MaxConcurrency != 0 || config.MaxClusterConcurrency != 0
+	return IsName(config.URL) && (hasRequestCap || config.MaxMbitPerSecond != 0 || config.MaxBucketMiB != 0)
 }
 
 func parseLocation(text string) (*location, error) {

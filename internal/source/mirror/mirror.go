@@ -60,6 +60,10 @@ type mirror struct {
 	growthInterval time.Duration
 	lastGrowth     time.Time
 
+	// requestShare is this process's part of max_cluster_concurrency, if hasRequestCap. It may be 0.
+	requestShare  int
+	hasRequestCap bool
+
 	// Moving averages. Failures are counted by category, because a mirror on a
 	// fork still has good empty files.
 	isMeasured      bool
@@ -87,14 +91,16 @@ func (m *mirror) configure(location *location, config protocol.MirrorConfig) {
 	}
 	m.maxBucketBytes = int64(cmp.Or(config.MaxBucketMiB, DefaultMaxBucketMiB)) << 20
 	m.window = min(m.window, float64(m.maxConcurrency))
+	m.hasRequestCap = config.MaxClusterConcurrency > 0
+	m.requestShare = max(config.MaxClusterConcurrency-config.WithheldRequestCount, 0)
 	m.bandwidth.configure(config.MaxMbitPerSecond)
 }
 
-func (m *mirror) hasFreeSlot() bool { return m.inFlight < int(m.window) }
+func (m *mirror) hasFreeSlot() bool { return m.inFlight < int(m.window) && m.isWithinShare() }
 
 // hasHedgeSlot lets a hedge exceed a window that only slow start limits, since stalled requests may fill it.
 func (m *mirror) hasHedgeSlot() bool {
-	return m.hasFreeSlot() || !m.wasThrottled && m.inFlight < m.maxConcurrency
+	return m.hasFreeSlot() || !m.wasThrottled && m.inFlight < m.maxConcurrency && m.isWithinShare()
 }
 
 func (m *mirror) isDemoted(category archive.Category) bool {

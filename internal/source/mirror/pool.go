@@ -159,6 +159,7 @@ func (p *Pool) GetStats() []protocol.MirrorStats {
 		stats[index] = m.stats
 		stats[index].Requests, stats[index].BytesFetched = m.requestCount.Load(), m.bytesFetched.Load()
 		stats[index].DemandMbitPerSecond = m.bandwidth.getDemand()
+		stats[index].RequestUse = p.getRequestUse(m, time.Now())
 		stats[index].RejectedFiles = slices.Clone(m.stats.RejectedFiles)
 	}
 	return stats

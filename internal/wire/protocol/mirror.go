@@ -11,6 +11,10 @@ type MirrorConfig struct {
 	URL string `toml:"url"` // may contain credentials
 	// MaxConcurrency caps the requests in flight from one process.
 	MaxConcurrency int `toml:"max_concurrency,omitempty"`
+	// MaxClusterConcurrency caps the requests in flight from all workers and stores.
+	MaxClusterConcurrency int `toml:"max_cluster_concurrency,omitempty" json:",omitempty"`
+	// WithheldRequestCount is the part of MaxClusterConcurrency that the process which receives Settings may not use.
+	WithheldRequestCount int `toml:"-" json:",omitempty"`
 	// MaxMbitPerSecond caps the bandwidth: of the cluster in configuration, and
 	// of the receiving process in Settings.
 	MaxMbitPerSecond float64 `toml:"max_mbit_s,omitempty"`
@@ -48,6 +52,16 @@ type MirrorStats struct {
 	LastError     string         `json:"last_error,omitempty"` // of the latest transient error
 	// DemandMbitPerSecond is the part of the mirror's max_mbit_s that the process could use now. It is 0 without such a cap.
 	DemandMbitPerSecond float64 `json:"-" cbor:"demand,omitempty"`
+	// RequestUse is zero without a max_cluster_concurrency.
+	RequestUse RequestUse `json:"-" cbor:"request_use,omitzero"`
+}
+
+// RequestUse is the present part of one process in a mirror's max_cluster_concurrency.
+type RequestUse struct {
+	// Share is the number of requests that it may have in flight. After a decrease, InFlight may still exceed it.
+	Share, InFlight int
+	// Demand is the number that it could have in flight.
+	Demand int
 }
 
 // MaxRejectedFiles limits MirrorStats.RejectedFiles.

@@ -151,8 +151,9 @@ type MirrorStatus struct {
 	MirrorStats
 	BytesPerSecond float64 `json:"bytes_per_second"`
 	// The caps are those of MirrorConfig, for the cluster. 0 is the default.
-	MaxConcurrency   int     `json:"max_concurrency,omitempty"`
-	MaxMbitPerSecond float64 `json:"max_mbit_s,omitempty"`
+	MaxConcurrency        int     `json:"max_concurrency,omitempty"`
+	MaxClusterConcurrency int     `json:"max_cluster_concurrency,omitempty"`
+	MaxMbitPerSecond      float64 `json:"max_mbit_s,omitempty"`
 	// FailingSince is when the mirror began to give nothing but transient errors, or zero.
 	FailingSince time.Time `json:"failing_since,omitzero"`
 }
