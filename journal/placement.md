@@ -73,7 +73,8 @@ A slow store also slows the partner that it does not share with another group. A
 - **Capacity matters from the start.** A disk of 200 MB beside one of 50 GB got no segment of a node of 5 MB, and so never noticed that something else had filled it. Capacity now counts only up to
   eight times the node's bytes, and a store reports a full disk by itself.
 - **The committed voters tell whether a zone may be lost.** The campaign hit a second zone when status allowed it, and lost the quorum in 3 of about 100 runs: once during a joint configuration, and twice
-  while a listed voter was the process that had just been restarted. Remembering the previous voters fixed only the first. Status now says no for 3 s after any member connects or disconnects.
+  while a listed voter was the process that had just been restarted. Remembering the previous voters fixed only the first. Status now says no for 3 s after any member connects or disconnects, and,
+  since a later run gave a returning store its vote before its session, after any change of the voters.
 - **A thawed zone is as good as new.** Messages that had waited for it counted as a round trip of 8 s, and two followers exchange no later ones, so their next election was up to eight times slower.
   Freezing the zones of 12 real stores in turn, 3 s after each thaw, failed queries for 7.2 s. The campaign had not shown it. With the fix it is 3.5 s.
 - **The groups can be committed at once.** That commit delayed the removal of a drained store behind it. They are committed after 3 s without a change.

@@ -24,6 +24,7 @@ func (l *leader) updateAbsences(now time.Time) {
 		}
 	}
 	status, _ := l.member.GetStatus()
+	l.replicas.setVoters(now, status.Voters)
 	messages = append(messages, status.Problems...)
 	previous := l.absences
 	l.absences = absenceSet{}

@@ -35,8 +35,9 @@ type replicaSet struct {
 	failures map[string]protocol.Problem
 	// wakeOwn wakes writeOwnReplica.
 	wakeOwn wait.Signal
-	// changeTime is when a member last connected or disconnected.
+	// changeTime is when a member last connected or disconnected, or voters last changed.
 	changeTime time.Time
+	voters     []string
 }
 
 type replicaSession struct {

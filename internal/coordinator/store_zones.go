@@ -64,6 +64,14 @@ func (s *storeSet) planReplacements() (changes map[string]bool) {
 // isFullyReplicated reports whether connected stores have all replicas of every stitched ledger.
 func (p *prefix) isFullyReplicated() bool { return p.replicatedLedger >= p.getStitchedLedger() }
 
+// setVoters records a change of the voters. A returning member may get a vote before it has a session.
+func (s *replicaSet) setVoters(now time.Time, voters []string) {
+	if !slices.Equal(s.voters, voters) {
+		s.voters = voters
+		s.changeTime = now
+	}
+}
+
 // addZoneStatus sets the fields Zones and Placement of status from its stores and coordinators.
 func (l *leader) addZoneStatus(status *protocol.Status, voterZones []string) {
 	counts := l.prefix.table.CountPlacement()
@@ -72,10 +80,11 @@ func (l *leader) addZoneStatus(status *protocol.Status, voterZones []string) {
 	}
 	status.Zones = listZones(status, voterZones, counts.ConfinedCounts)
 	// A listed voter may be the process that has just been restarted, and a change of the voters needs the previous ones too.
+	l.replicas.setVoters(time.Now(), status.Voters)
 	if time.Since(l.replicas.changeTime) < failoverDelay {
 		for index := range status.Zones {
 			zone := &status.Zones[index]
-			zone.Risks = append(zone.Risks, "a member has just connected or disconnected, and the votes may still move")
+			zone.Risks = append(zone.Risks, "the members or the voters have just changed, and the votes may still move")
 			zone.SurvivesLoss = false
 		}
 	}
