@@ -1,5 +1,5 @@
-// Package scaletest drives real coordinator processes with simulated workers and
-// stores at the size of the public network. It has only a benchmark:
+// Package scaletest drives real coordinators with simulated workers and stores. Its test runs a small
+// cluster in virtual time, and its benchmark runs coordinator processes at the size of the public network:
 //
-//	go test -run '^$' -bench . -benchtime 1x ./internal/coordinator/scaletest
+//	go test -run '^$' -bench . -benchtime 1x ./internal/coordinator/scaletest [-workers N] [-stores N] [-segments N] [-profiles DIRECTORY]
 package scaletest

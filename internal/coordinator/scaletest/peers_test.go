@@ -1,5 +1,3 @@
-//go:build linux
-
 package scaletest
 
 import (
@@ -22,7 +20,11 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-const segmentSize = chain.DefaultSegmentSize
+const (
+	segmentSize  = chain.DefaultSegmentSize
+	segmentBytes = 32 << 20
+	diskBytes    = 16 << 40
+)
 
 func computeHash(ledger chain.Sequence) (hash chain.Hash) {
 	binary.BigEndian.PutUint32(hash[:], uint32(ledger))
@@ -59,32 +61,99 @@ func sendPeriodically(ctx context.Context, wake <-chan struct{}, sendReport func
 	}
 }
 
+// simulatedStores is where the workers upload. Stores are added before the first worker starts.
+type simulatedStores struct {
+	byName map[string]*simulatedStore
+
+	mutex sync.Mutex
+	// isUploaded is by segment index. lastUploadTime is when an element last became true.
+	isUploaded     []bool
+	lastUploadTime time.Time
+	// groups is that of the last list of stores in which all were writable.
+	groups []protocol.ReplicaGroup
+}
+
+func newSimulatedStores(segmentCount int) *simulatedStores {
+	return &simulatedStores{byName: map[string]*simulatedStore{}, isUploaded: make([]bool, segmentCount)}
+}
+
+func (s *simulatedStores) addStore(index int, address string) *simulatedStore {
+	store := &simulatedStore{name: formatStoreName(index), zone: formatZone(index), wake: make(chan struct{}, 1), address: address}
+	store.isMarked = map[chain.Range]bool{}
+	s.byName[store.name] = store
+	return store
+}
+
+// setGroups ignores a list with a store that is not writable, since a simulated store cannot copy a misplaced segment.
+func (s *simulatedStores) setGroups(stores []protocol.StoreInfo) {
+	if len(stores) == 0 || slices.ContainsFunc(stores, func(store protocol.StoreInfo) bool { return !store.Writable }) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.groups == nil {
+		s.groups = protocol.ListReplicaGroups(stores)
+	}
+}
+
+// uploadSegment returns false while the groups are unknown. It avoids RankGroups, which would dominate the CPU time of this process.
+func (s *simulatedStores) uploadSegment(index int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.groups == nil || s.isUploaded[index] {
+		return s.isUploaded[index]
+	}
+	totalWeight := 0
+	for _, group := range s.groups {
+		totalWeight += group.Weight
+	}
+	const stride = 2654435761 // a prime, so that the segments spread evenly
+	groupIndex := 0
+	for offset := index * stride % totalWeight; offset >= s.groups[groupIndex].Weight; groupIndex++ {
+		offset -= s.groups[groupIndex].Weight
+	}
+	for _, store := range s.groups[groupIndex].Stores {
+		s.byName[store.Name].addSegment(index)
+	}
+	s.isUploaded[index] = true
+	s.lastUploadTime = time.Now()
+	return true
+}
+
+func (s *simulatedStores) getLastUploadTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastUploadTime
+}
+
 // simulatedStore holds segment indexes in memory and speaks the store protocol.
 type simulatedStore struct {
-	name string
-	wake chan struct{}
+	name, zone string
+	wake       chan struct{}
 	// address is that of its member of the consensus.
 	address string
 
 	mutex          sync.Mutex
 	indexes        []int // in order of arrival
+	isMarked       map[chain.Range]bool
 	digestCount    int
 	digestChecksum uint64
 }
 
 // run runs the store's session, and a real member of the consensus and a real replica, until ctx ends.
-func (s *simulatedStore) run(ctx context.Context, listener net.Listener, credentials *transport.Credentials, template *child) {
+func (s *simulatedStore) run(ctx context.Context, listener net.Listener, credentials *transport.Credentials, config *clusterConfig) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	member := consensus.New(consensus.Options{
-		NodeID: nodeID, Role: consensus.RoleStore, Name: s.name, Address: s.address, Coordinators: template.Addresses,
+		NodeID: nodeID, Role: consensus.RoleStore, Name: s.name, Zone: s.zone, Address: s.address, Coordinators: config.Addresses,
 		Save: func(consensus.State) error { return nil }, Credentials: credentials, Logger: slog.Default(),
 	})
-	mux, client := http.NewServeMux(), transport.NewLeaderClient(credentials, template.Addresses)
+	mux, client := http.NewServeMux(), transport.NewLeaderClient(credentials, config.Addresses)
+	defer client.Close()
 	member.RegisterHandler(mux)
-	directory := filepath.Join(template.Directory, s.name)
+	directory := filepath.Join(config.Directory, s.name)
 	_ = os.Mkdir(directory, 0o700) // Without it, the benchmark's rebuild is only slower.
-	replica := replication.Open(replication.Options{FS: vfs.OS{}, Directory: directory, NodeID: nodeID, Name: s.name})
+	replica := replication.Open(replication.Options{FS: vfs.OS{}, Directory: directory, NodeID: nodeID, Name: s.name, Zone: s.zone})
 	group.Go(func() { _ = transport.Serve(ctx, listener, credentials, mux) })
 	group.Go(func() { _ = member.Run(ctx) })
 	group.Go(func() {
@@ -111,6 +180,7 @@ func (s *simulatedStore) addSegment(index int) {
 
 func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 	hello := &protocol.StoreHello{Hello: newHello(s.name), Address: s.address, NodeID: nodeID}
+	hello.Zone = s.zone
 	var inventory *protocol.InventoryRequest
 	var answers []protocol.LedgerHashes
 	var prepared chain.Sequence
@@ -119,6 +189,8 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		report := &protocol.StoreReport{Hello: hello, DigestCount: s.digestCount, DigestChecksum: s.digestChecksum}
+		report.StoredBytes = uint64(len(s.indexes)) * segmentBytes
+		report.FreeBytes = diskBytes - report.StoredBytes
 		report.Ledgers, report.Prepared = answers, prepared
 		hello, answers, prepared = nil, nil, 0
 		for ; inventory != nil && sentCount < len(s.indexes) && len(report.Changes) < protocol.MaxBatchItems; sentCount++ {
@@ -128,7 +200,8 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 					protocol.HeldRun{First: ledgers.First, Digests: []uint64{newReceipt(s.indexes[sentCount]).GetSegmentID().Digest}},
 				)
 			} else {
-				report.Changes = append(report.Changes, protocol.SegmentChange{Receipt: newReceipt(s.indexes[sentCount])})
+				change := protocol.SegmentChange{Receipt: newReceipt(s.indexes[sentCount]), IsMarked: s.isMarked[ledgers]}
+				report.Changes = append(report.Changes, change)
 			}
 		}
 		if inventory != nil && !isComplete {
@@ -147,6 +220,9 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 			defer s.mutex.Unlock()
 			s.digestCount = max(s.digestCount, command.DigestStart+len(command.Digests))
 			s.digestChecksum += chain.ComputeDigestChecksum(command.Digests)
+			for _, id := range command.Stitched {
+				s.isMarked[id.Range] = true
+			}
 			if command.Inventory != nil {
 				inventory = command.Inventory
 				s.notify()
@@ -167,12 +243,11 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 // simulatedWorker commits one segment of each lease at a fixed interval, with or without a leader.
 type simulatedWorker struct {
 	name   string
-	stores []*simulatedStore
+	stores *simulatedStores
 
-	mutex     sync.Mutex
-	storeList []protocol.StoreInfo
-	leases    []protocol.LeaseProgress
-	results   []protocol.LeaseResult
+	mutex   sync.Mutex
+	leases  []protocol.LeaseProgress
+	results []protocol.LeaseResult
 }
 
 func (w *simulatedWorker) commitSegments() {
@@ -181,11 +256,7 @@ func (w *simulatedWorker) commitSegments() {
 	var running []protocol.LeaseProgress
 	for _, lease := range w.leases {
 		index := segmentSize.Index(lease.Uploaded + 1)
-		if len(w.storeList) >= replicaCount && lease.Uploaded < lease.Range.Last {
-			// RankStores would dominate the CPU time of this process with many stores.
-			for _, offset := range []int{0, 1 + index/len(w.stores)%(len(w.stores)-1)} {
-				w.stores[(index+offset)%len(w.stores)].addSegment(index)
-			}
+		if lease.Uploaded < lease.Range.Last && w.stores.uploadSegment(index) {
 			lease.Replayed, lease.Uploaded = segmentSize.Range(index).Last, segmentSize.Range(index).Last
 		}
 		if lease.Uploaded < lease.Range.Last {
@@ -216,9 +287,7 @@ func (w *simulatedWorker) newSession() transport.SessionHandler[protocol.WorkerR
 func (w *simulatedWorker) applyCommand(_ context.Context, command *protocol.WorkerCommand) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if slices.ContainsFunc(command.Stores, func(store protocol.StoreInfo) bool { return store.Writable }) {
-		w.storeList = command.Stores
-	}
+	w.stores.setGroups(command.Stores)
 	for _, lease := range command.Leases {
 		if index := slices.IndexFunc(w.leases, func(running protocol.LeaseProgress) bool { return running.ID == lease.ID }); index >= 0 {
 			w.leases[index].Range.Last = lease.Range.Last
