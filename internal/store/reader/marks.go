@@ -38,7 +38,7 @@ func (r *Reader) FetchMarks(ctx context.Context) {
 		return
 	}
 	ids := local.segments.ListUnmarked()
-	if len(ids) == 0 && r.record.Load().Watermark.Ledger <= r.GetReportedLedger() {
+	if !r.mayBeProven(ids) && r.record.Load().Watermark.Ledger <= r.GetReportedLedger() {
 		return
 	}
 	last := r.markProven(ctx, local, nil)
@@ -46,6 +46,17 @@ func (r *Reader) FetchMarks(ctx context.Context) {
 	for batch := range slices.Chunk(slices.DeleteFunc(ids, func(id chain.SegmentID) bool { return id.Range.Last > last }), maxProvenReceipts) {
 		r.markProven(ctx, local, batch)
 	}
+}
+
+// mayBeProven reports whether another store may prove one of ids. None proves a segment above the leader's watermark. During
+// a sync every store has such segments, and their broadcasts would grow with the square of the stores.
+func (r *Reader) mayBeProven(ids []chain.SegmentID) bool {
+	condition := r.condition.Load()
+	if condition == nil || !condition.endTime.IsZero() {
+		return len(ids) > 0
+	}
+	last := max(condition.Watermark.Ledger, r.GetReportedLedger())
+	return slices.ContainsFunc(ids, func(id chain.SegmentID) bool { return id.Range.Last <= last })
 }
 
 // markProven marks those of ids that a store proves, and returns the highest proveReceiptsReply.Last.
