@@ -90,6 +90,9 @@ func (t *Table) IsStitchable(segment *Segment, watermark chain.Sequence) bool {
 // FindMatchingChain is FindChain for the segments that isEligible accepts.
 func (t *Table) FindMatchingChain(index int, isEligible func(*Segment) bool) []*Segment {
 	segments := t.getSegments(index)
+	if len(segments) == 0 {
+		return nil
+	}
 	aligned := t.size.Range(index)
 	if segmentIndex, found := t.findSegment(aligned); found && isEligible(segments[segmentIndex]) {
 		return segments[segmentIndex : segmentIndex+1 : segmentIndex+1]

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"ledgersync/internal/coordinator/placement"
 	"ledgersync/internal/wire/protocol"
 )
@@ -49,7 +47,7 @@ func (t *Table) GetHomeGroups() []placement.Group { return t.home.groups }
 func (t *Table) SetZone(store *Store, zone string) {
 	if store.Zone != zone {
 		store.Zone = zone
-		t.markAll()
+		t.markStore(store)
 	}
 }
 
@@ -165,17 +163,21 @@ func (t *Table) rebuildGroups() {
 			g.stores = nil
 		}
 	}
-	for _, segments := range t.ranges {
+	for index, segments := range t.ranges {
 		for _, segment := range segments {
+			previousGroup := segment.group
 			// The shares have changed, so a segment whose copies have not begun chooses again.
 			if g := segment.group; g != nil && (g.stores == nil || !segment.isPlaced() && !g.isCopying(segment)) {
 				segment.setGroup(nil)
 				segment.hasLostGroup = true
 			}
 			segment.preferHeldGroup()
+			if segment.group != previousGroup {
+				t.uncounted.AddInt(index)
+			}
 		}
 	}
-	t.markPlacementChanged()
+	t.unsettled.AddRange(0, uint64(len(t.ranges)))
 }
 
 // addGroup returns the group of stores, which it takes from previous if it is there.
@@ -194,12 +196,6 @@ func (t *Table) addGroup(key string, stores []*Store, previous map[string]*group
 		store.groups = append(store.groups, g)
 	}
 	return g
-}
-
-func (t *Table) markPlacementChanged() {
-	for _, indexes := range []*roaring.Bitmap{t.unsettled, t.uncounted} {
-		indexes.AddRange(0, uint64(len(t.ranges)))
-	}
 }
 
 // setGroup sets the group in which the segment is or will be. g may be nil.

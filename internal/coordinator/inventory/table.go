@@ -44,6 +44,8 @@ type Store struct {
 	// HasSlowDisk is that of protocol.StoreInfo. The caller sets it.
 	HasSlowDisk bool
 
+	// indexes holds the aligned ranges in which the store has a segment.
+	indexes roaring.Bitmap
 	// copies holds the zero time for a copy in flight, and for a failed one when its slot is free again.
 	copies map[chain.Range]time.Time
 	// verifications is the same for the rereading of the store's own segments.
@@ -177,7 +179,7 @@ func (t *Table) RemoveStore(store *Store) {
 	t.ClearStore(store)
 	t.stores = slices.DeleteFunc(t.stores, func(other *Store) bool { return other == store })
 	t.hasStoreListChanged = true
-	t.markAll()
+	t.markStore(store)
 }
 
 // SetCondition sets the condition of store.
@@ -187,7 +189,7 @@ func (t *Table) SetCondition(store *Store, condition Condition) {
 		store.hasConnected = store.hasConnected || condition == Connected
 		clear(store.copies)
 		clear(store.verifications)
-		t.markAll()
+		t.markStore(store)
 	}
 }
 
@@ -195,20 +197,18 @@ func (t *Table) SetCondition(store *Store, condition Condition) {
 func (t *Table) MarkOverdue(store *Store) {
 	if !store.isOverdue {
 		store.isOverdue = true
-		t.markAll()
+		t.markStore(store)
 	}
 }
 
 // SetUsage sets whether store is being drained and whether its disk is full.
 func (t *Table) SetUsage(store *Store, draining, diskFull bool) {
 	if draining && !store.Draining {
-		for _, ledgers := range t.ListCopies(store) {
-			t.drainsToVerify.AddInt(t.size.Index(ledgers.First))
-		}
+		t.drainsToVerify.Or(&store.indexes)
 	}
 	if store.Draining != draining || store.DiskFull != diskFull {
 		store.Draining, store.DiskFull = draining, diskFull
-		t.markAll()
+		t.markStore(store)
 	}
 }
 
@@ -216,7 +216,7 @@ func (t *Table) SetUsage(store *Store, draining, diskFull bool) {
 func (t *Table) SetLeaving(store *Store, isLeaving bool) {
 	if store.isLeaving != isLeaving {
 		store.isLeaving = isLeaving
-		t.markAll()
+		t.markStore(store)
 	}
 }
 
@@ -234,7 +234,7 @@ func (t *Table) HasUnknownStore() bool {
 // ListCopies returns the ranges of the segments that store holds, in ascending order.
 func (t *Table) ListCopies(store *Store) []chain.Range {
 	copies := make([]chain.Range, 0, store.SegmentCount)
-	for index := 0; len(copies) < store.SegmentCount; index++ {
+	for index := range roaring.Values(&store.indexes) {
 		for _, segment := range t.ranges[index] {
 			if slices.Contains(segment.holders, store) {
 				copies = append(copies, segment.Range)
@@ -253,7 +253,7 @@ func (t *Table) HasCopy(store *Store, ledgers chain.Range) bool {
 // ClearStore removes every copy on store, before its new inventory is added.
 func (t *Table) ClearStore(store *Store) {
 	store.unsentMarks = nil
-	for index := 0; index < len(t.ranges) && store.SegmentCount > 0; index++ {
+	for _, index := range store.indexes.ToArray() {
 		for _, segment := range slices.Backward(t.ranges[index]) {
 			t.RemoveCopy(store, segment.Range)
 		}
@@ -298,6 +298,7 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	if !slices.Contains(segment.holders, store) {
 		segment.holders, segment.failures = append(segment.holders, store), nil
 		store.SegmentCount++
+		store.indexes.AddInt(index)
 		if t.size.IsFull(ledgers) {
 			store.fullCount++
 		}
@@ -336,6 +337,9 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 			t.fullCount--
 		}
 		t.ranges[index] = slices.Delete(t.ranges[index], offset, offset+1)
+	}
+	if !slices.ContainsFunc(t.ranges[index], func(other *Segment) bool { return slices.Contains(other.holders, store) }) {
+		store.indexes.Remove(uint32(index))
 	}
 	t.markChanged(index)
 }
@@ -389,6 +393,13 @@ func (t *Table) markChanged(index int) {
 	t.changed.AddInt(index)
 	t.unsettled.AddInt(index)
 	t.uncounted.AddInt(index)
+}
+
+// markStore follows a change of store. That alters the coverage only of its own ranges, but it may be the target of any copy.
+func (t *Table) markStore(store *Store) {
+	t.changed.Or(&store.indexes)
+	t.uncounted.Or(&store.indexes)
+	t.unsettled.AddRange(0, uint64(len(t.ranges)))
 }
 
 func (t *Table) markAll() {
