@@ -61,6 +61,8 @@ type leader struct {
 	working   chan struct{}
 	// shortageTime is when the present shortage of stores or workers began, or zero.
 	shortageTime time.Time
+	// settlingTime is when protocol.Record.Stitched was last proposed.
+	settlingTime time.Time
 	// shareTime is when the sources' caps were last divided.
 	shareTime time.Time
 
@@ -278,6 +280,9 @@ func (l *leader) updatePrefix(now time.Time) error {
 	if err := l.prefix.stitchSegments(now, l.workers.scheduler); err != nil {
 		return err
 	}
+	if l.prefix.isStitchingDue {
+		l.wakeStep.Notify()
+	}
 	if err := l.prefix.checkTrustedHashes(l.options.TrustedHashes); err != nil {
 		return err
 	}
@@ -341,7 +346,13 @@ func (l *leader) updateSettings(now time.Time) {
 		Mirrors: l.selectMirrors(slices.Clone(node.Mirrors)), MetaSources: slices.Clone(node.MetaSources),
 		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough, RemoteLevel: l.options.getRemoteLevel(),
 	}
-	if l.distribute(settings, l.prefix.table.ListStores()) {
+	// Until the stores have connected, the processes keep their last list. Each connection would otherwise cost
+	// a plan of the replica groups, and a message to every worker that stops its uploads to the other stores.
+	var storeList []protocol.StoreInfo
+	if l.isWorking {
+		storeList = l.prefix.table.ListStores()
+	}
+	if l.distribute(settings, storeList) {
 		l.stores.wakeSessions()
 		l.workers.wakeSessions()
 	}

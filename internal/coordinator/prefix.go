@@ -15,6 +15,9 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+// maxStitchedRanges bounds the time for which one step holds the mutex. When the first chunk ends, all others can be stitched at once.
+const maxStitchedRanges = 32768
+
 // prefix is the stitched ledgers from genesis, and the copies of every segment.
 type prefix struct {
 	size     chain.SegmentSize
@@ -27,7 +30,7 @@ type prefix struct {
 	// floor is the highest watermark that this or an earlier leadership has stitched. The
 	// stitcher is behind it until the ledgers are stitched again from the stores' receipts, or replayed.
 	floor chain.Watermark
-	// isStitchingDue is true if the floor or the receipts have changed since the last stitchSegments.
+	// isStitchingDue is true if the floor or the receipts have changed since the last stitchSegments, or if that has stopped at its limit.
 	isStitchingDue bool
 	// unavailable holds the aligned ranges with stitched ledgers that no connected store has.
 	unavailable *roaring.Bitmap
@@ -116,7 +119,13 @@ func (p *prefix) stitchSegments(now time.Time, replays *scheduler.Scheduler) err
 	}
 	isDue := len(changed) > 0 || p.isStitchingDue || p.rowChecks.hasResults || p.ledgerReads.hasResults
 	p.isStitchingDue, p.rowChecks.hasResults, p.ledgerReads.hasResults = false, false, false
+	// The ledgers up to the floor are reported, so status must not wait for further steps to stitch them again.
+	endIndex := p.size.Index(p.getStitchedLedger()) + maxStitchedRanges
 	for p.compareCompleted(now); isDue; p.compareCompleted(now) {
+		if len(p.stitcher.GetReceipts()) >= endIndex {
+			p.isStitchingDue = true
+			break
+		}
 		var err error
 		if isDue, err = p.extendPrefix(now); err != nil {
 			return err

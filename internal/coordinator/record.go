@@ -18,6 +18,9 @@ const (
 	maxTailProvenance = 16
 	// recordMarginBytes is left for the changes that follow that of the tail.
 	recordMarginBytes = 4 << 10
+	// settlingDelayPerStore limits the stores to 100 writes of the record a second, until maxSettlingDelay applies.
+	settlingDelayPerStore = 20 * time.Millisecond
+	maxSettlingDelay      = 4 * protocol.HeartbeatInterval
 )
 
 // proposal is the changes of the record that are due. Each field is nil or empty if it changes nothing.
@@ -51,7 +54,8 @@ func (l *leader) buildProposal() *proposal {
 	if l.isWorking && l.isIdentityFound() && !l.hasIdentity() {
 		p.identity = new(l.identity)
 	}
-	if floor := l.prefix.floor; floor.Ledger > l.getSettled().Ledger {
+	if floor := l.prefix.floor; floor.Ledger > l.getSettled().Ledger && l.isSettlingDue(time.Now()) {
+		l.settlingTime = time.Now()
 		p.stitched = &floor
 		p.tail = buildTail(l.prefix.stitcher, floor.Ledger)
 	}
@@ -64,6 +68,15 @@ func (l *leader) buildProposal() *proposal {
 		return nil
 	}
 	return p
+}
+
+// isSettlingDue reports whether the next ledgers may be settled. Every member decodes and syncs each commit, so
+// history is settled in larger steps as the stores grow. Ledgers near the target never wait, nor does a full message of digests.
+func (l *leader) isSettlingDue(now time.Time) bool {
+	interval := min(time.Duration(len(l.stores.members))*settlingDelayPerStore, maxSettlingDelay)
+	floor := l.prefix.floor.Ledger
+	isLarge := floor-l.getSettled().Ledger >= protocol.MaxBatchItems*chain.CheckpointLedgers
+	return isLarge || floor+maxArchiveLag >= l.getTarget() || now.Sub(l.settlingTime) >= interval
 }
 
 // applyTo is idempotent, as consensus.Term.Update requires.

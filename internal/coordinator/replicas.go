@@ -18,8 +18,9 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// summaryStoreCount is the number of stores that hold the summary, beside the coordinators.
-const summaryStoreCount = 3
+// receiverStoreCount is the number of stores that hold the receipts and the summary, beside the coordinators. A copy
+// on every store would make the leader's work grow as stores times segments.
+const receiverStoreCount = 6
 
 var errOtherInstance = errors.New("the member belongs to another node with the same node_id")
 
@@ -89,15 +90,35 @@ func (s *replicaSet) connect(current *replicaSession, report *replication.Report
 	if hello.IsCoordinator {
 		s.coordinatorNames[hello.Address] = hello.Name
 	}
-	s.selectSummaryStores()
+	s.selectReceivers()
 	s.wakeStep.Notify()
 	return nil
 }
 
-func (s *replicaSet) selectSummaryStores() {
-	for index, name := range slices.Sorted(maps.Keys(s.stores)) {
-		s.stores[name].peer.ReceivesSummary = index < summaryStoreCount
+// selectReceivers takes stores from each zone in turn. Within a zone it prefers those with a working disk, and then those with
+// the most receipts, so that a new leader continues the lists of the last one.
+func (s *replicaSet) selectReceivers() {
+	type candidate struct {
+		*replicaSession
+		rank int // within the zone
 	}
+	var candidates []candidate
+	zoneCounts := map[string]int{}
+	for _, session := range slices.SortedFunc(maps.Values(s.stores), compareReceivers) {
+		candidates = append(candidates, candidate{session, zoneCounts[session.zone]})
+		zoneCounts[session.zone]++
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	for index, selected := range candidates {
+		selected.peer.IsReceiver = index < receiverStoreCount
+	}
+}
+
+func compareReceivers(a, b *replicaSession) int {
+	return cmp.Or(
+		cmp.Compare(a.peer.GetFailure(), b.peer.GetFailure()), // "" is the lowest
+		cmp.Compare(b.peer.GetReceiptCount(), a.peer.GetReceiptCount()), cmp.Compare(a.hello.Name, b.hello.Name),
+	)
 }
 
 // getSessions returns the sessions of the same role.
@@ -109,8 +130,12 @@ func (s *replicaSession) getSessions() map[string]*replicaSession {
 }
 
 func (s *replicaSession) applyReport(_ time.Time, report *replication.Report) {
+	previousFailure := s.peer.GetFailure()
 	if !s.peer.ApplyReport(report) {
 		return
+	}
+	if s.peer.GetFailure() != previousFailure {
+		s.replicas.selectReceivers()
 	}
 	if s.hello.IsCoordinator {
 		s.replicas.updateFailure(s.hello.Name, s.peer.GetFailure())
@@ -143,7 +168,7 @@ func (s *replicaSession) disconnect(now time.Time, _ error) {
 	if sessions := s.getSessions(); sessions[s.hello.Name] == s {
 		delete(sessions, s.hello.Name)
 		s.replicas.changeTime = now
-		s.replicas.selectSummaryStores()
+		s.replicas.selectReceivers()
 		if s.hello.IsCoordinator {
 			s.replicas.updateFailure(s.hello.Name, "") // Its absence is the error now.
 		}
@@ -155,7 +180,9 @@ func (s *replicaSet) wakeSessions() {
 	s.wakeOwn.Notify()
 	for _, sessions := range []map[string]*replicaSession{s.stores, s.coordinators} {
 		for _, session := range sessions {
-			session.wake.Notify()
+			if session.peer.IsReceiver {
+				session.wake.Notify()
+			}
 		}
 	}
 }

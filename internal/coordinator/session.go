@@ -35,7 +35,8 @@ type hub struct {
 	record *protocol.Record
 	// identity has no passphrase or no segment size until a store or the search has given it.
 	identity protocol.Identity
-	// settings and storeList are replaced when they change, never modified. They are nil without a passphrase.
+	// settings and storeList are replaced when they change, never modified. They are nil without a passphrase,
+	// and storeList also until the leader works.
 	settings  *protocol.Settings
 	storeList []protocol.StoreInfo
 	problems  problemLog

@@ -5,8 +5,30 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+// prefixChecksum is the chain.ComputeDigestChecksum of the first count settled digests. The stores connect
+// with nearly equal counts, so each comparison reads only the difference from the last one.
+type prefixChecksum struct {
+	count int
+	sum   uint64
+}
+
+// computeChecksum returns that of digests[:count]. digests and those of each earlier call must be prefixes of one list.
+func (c *prefixChecksum) computeChecksum(digests []chain.Hash, count int) uint64 {
+	if c.count > len(digests) {
+		*c = prefixChecksum{}
+	}
+	if count >= c.count {
+		c.sum += chain.ComputeDigestChecksum(digests[c.count:count])
+	} else {
+		c.sum -= chain.ComputeDigestChecksum(digests[count:c.count])
+	}
+	c.count = count
+	return c.sum
+}
+
 // digestSender makes the checkpoint digests of one store equal to the stitched ones.
 type digestSender struct {
+	stitchedChecksum *prefixChecksum // shared by all senders
 	// initialCount and initialChecksum describe the digests with which the store connected.
 	initialCount    int
 	initialChecksum uint64
@@ -32,7 +54,8 @@ func (d *digestSender) fillCommand(command *protocol.StoreCommand, digests []cha
 		if d.initialCount > len(digests) && !isComplete {
 			return false
 		}
-		if d.isCompared = true; d.initialCount <= len(digests) && chain.ComputeDigestChecksum(digests[:d.initialCount]) == d.initialChecksum {
+		d.isCompared = true
+		if d.initialCount <= len(digests) && d.stitchedChecksum.computeChecksum(digests, d.initialCount) == d.initialChecksum {
 			d.sentCount = d.initialCount
 		}
 	}

@@ -32,6 +32,7 @@ type storeSession struct {
 	hasBlockedRead           bool                 // likewise
 	hasInitializationFailure bool                 // likewise
 	isInventoryRequested     bool
+	isAskedForDigests        bool
 	// recordedStart is the InventoryRequest.DigestsFrom of the session.
 	recordedStart int
 	// recorded, held and changes collect the inventory until it is complete.
@@ -56,6 +57,7 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 	current := &storeSession{
 		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(),
 		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address},
+		digests: digestSender{stitchedChecksum: &s.digestChecksum},
 	}
 	defer current.end(nil)
 	if err := s.connect(current, report); err != nil {
@@ -242,12 +244,28 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 	}
 	if stitched := set.prefix.stitcher; !s.isInventoryRequested {
 		s.isInventoryRequested = true
-		s.recordedStart = max(len(stitched.GetDigests())-1, 0)
+		s.recordedStart = s.selectDigestStart()
 		receiptsFrom := set.prefix.size.Range(len(stitched.GetProvenReceipts())).First
 		command.Inventory = &protocol.InventoryRequest{ReceiptsFrom: receiptsFrom, DigestsFrom: s.recordedStart}
 	}
 	s.addSettledContent(&command)
 	return &command
+}
+
+// selectDigestStart returns protocol.InventoryRequest.DigestsFrom. The stores' lists are equal but for their
+// lengths, so it is the end of this store's once receiverStoreCount others with as many digests were asked.
+func (s *storeSession) selectDigestStart() int {
+	start, askedCount := max(len(s.stores.prefix.stitcher.GetDigests())-1, 0), 0
+	for _, other := range s.stores.sessions {
+		if other.isAskedForDigests && other.digests.initialCount >= s.digests.initialCount {
+			askedCount++
+		}
+	}
+	if askedCount >= receiverStoreCount {
+		return max(start, s.digests.initialCount)
+	}
+	s.isAskedForDigests = true
+	return start
 }
 
 // addSettledContent adds the next digests and marks to command, and Prepare after the last. A later

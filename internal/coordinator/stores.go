@@ -38,7 +38,8 @@ type storeSet struct {
 	// settled holds the ends of the ledgers that the record has settled above its watermark, in ascending order.
 	settled []chain.Watermark
 	// condition is protocol.StoreCommand.Condition, or nil. It is replaced, never modified.
-	condition *protocol.WatermarkReply
+	condition      *protocol.WatermarkReply
+	digestChecksum prefixChecksum
 	// inventoryCount is the number of inventories that have arrived.
 	inventoryCount int
 	// hasCheckedInventories is true once all stores have been connected at the same time.

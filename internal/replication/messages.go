@@ -1,5 +1,5 @@
 // Package replication copies what is too large for the record from the leading coordinator to the other members: the
-// receipts to all, the anchors to the coordinators, and the summary. None of it needs consensus. Receipts are
+// anchors to the coordinators, and the receipts and the summary also to a few stores. None of it needs consensus. Receipts are
 // sent only once the record has settled their ledgers, and the rest can be derived again or is only informative.
 //
 // Each member runs a [Replica], which holds one session with the leader. The leader has a [Source], with a [Peer] for each session.

@@ -34,7 +34,7 @@ type Options struct {
 	NodeID    string
 	// Name and Address identify the member to the leader. Only a coordinator needs an Address.
 	Name, Address string
-	// Zone is a coordinator's, for status.
+	// Zone is the member's --zone, or empty.
 	Zone string
 	// IsCoordinator makes the replica hold the anchors too, and keep its contents in memory.
 	IsCoordinator bool

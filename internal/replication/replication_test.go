@@ -235,3 +235,23 @@ func TestReplicaCatchesUpAfterItsDiskFailed(t *testing.T) {
 	l.runSession(replica)
 	requireReceipts(t, "after the fault", expected, Open(options).GetContents().Receipts)
 }
+
+func TestMemberThatIsNoReceiverKeepsOnlyAPrefixOfTheSource(t *testing.T) {
+	expected := listReceipts(10, 10)
+	for name, test := range map[string]struct{ initial, final []*chain.Receipt }{
+		"empty":    {},
+		"prefix":   {expected[:4], expected[:4]},
+		"diverged": {listReceipts(6, 3), nil},
+	} {
+		replica := Open(newOptions(t, Contents{Receipts: test.initial}))
+		leader := newTestLeader(expected, len(expected))
+		peer := leader.NewPeer(replica.GetReport(), false)
+		if command := peer.BuildCommand(leader.now); command.Sequence > 0 {
+			peer.ApplyReport(replica.ApplyCommand(t.Context(), command))
+		}
+		requireReceipts(t, name, test.final, replica.GetContents().Receipts)
+		if command := peer.BuildCommand(leader.now); command.Sequence > 0 {
+			t.Errorf("%s: expected no further command, actual %+v", name, command)
+		}
+	}
+}

@@ -72,8 +72,8 @@ func (s *Source) SetSummary(summary Summary) {
 type Peer struct {
 	source        *Source
 	isCoordinator bool
-	// ReceivesSummary selects the members to which the summary is sent. It changes often, and is large in a large cluster.
-	ReceivesSummary bool
+	// IsReceiver selects the members to which the receipts and the summary are sent. The others keep what they have.
+	IsReceiver bool
 
 	sentSequence, answeredSequence uint64
 
@@ -91,7 +91,7 @@ type peerList struct {
 
 // NewPeer returns the peer of a member whose first report is report.
 func (s *Source) NewPeer(report *Report, isCoordinator bool) *Peer {
-	p := &Peer{source: s, isCoordinator: isCoordinator, ReceivesSummary: isCoordinator}
+	p := &Peer{source: s, isCoordinator: isCoordinator, IsReceiver: isCoordinator}
 	p.setPositions(report)
 	return p
 }
@@ -105,6 +105,9 @@ func (p *Peer) setPositions(report *Report) {
 
 // GetFailure returns why the member's disk has refused the last command, or "".
 func (p *Peer) GetFailure() string { return p.failure }
+
+// GetReceiptCount returns the number of receipts that the member has last reported.
+func (p *Peer) GetReceiptCount() int { return p.receipts.end.Count }
 
 // HasMore reports whether the member holds something that the source has yet to fetch.
 func (p *Peer) HasMore() bool {
@@ -136,12 +139,19 @@ func (p *Peer) BuildCommand(now time.Time) *Command {
 	// A leader that lacks receipts must not shorten a list that may have them.
 	mayShorten := !s.restorer.LacksReceipts()
 	command.Receipts = s.receipts.buildCommand(now, p.receipts.end, p.hasMoreReceipts(), mayShorten)
+	if write := command.Receipts.Write; write != nil && !p.IsReceiver {
+		// Only a list that contradicts the source is changed: it is emptied.
+		write.Items = nil
+		if write.Start == p.receipts.end {
+			command.Receipts.Write = nil
+		}
+	}
 	if p.isCoordinator {
 		command.Anchors = s.anchors.buildCommand(now, p.anchors.end, p.hasMoreAnchors(), true)
 	}
 	if p.hasNewerSummary() {
 		command.FetchesSummary = true
-	} else if p.ReceivesSummary && p.summaryVersion != s.summary.Version {
+	} else if p.IsReceiver && p.summaryVersion != s.summary.Version {
 		command.Summary = s.summary
 	}
 	// After a failure, even an empty command shows that it has ended.

@@ -190,7 +190,9 @@ func run(ctx context.Context, options Options) error {
 	}
 	s.background.Go(func() { s.followRecord(ctx) })
 	s.background.Go(func() {
-		replica := replication.Open(replication.Options{FS: options.FS, Directory: options.Directory, NodeID: options.NodeID, Name: options.Name})
+		replica := replication.Open(replication.Options{
+			FS: options.FS, Directory: options.Directory, NodeID: options.NodeID, Name: options.Name, Zone: options.Zone,
+		})
 		replica.Follow(ctx, leader, s.getCommittedRecord)
 	})
 	s.startMaintenance()

@@ -25,7 +25,6 @@ const (
 	coordinatorCount = 3
 	zoneCount        = 3
 	replicaCount     = 2
-	segmentInterval  = 200 * time.Millisecond
 	// catchUpDuration lets the standbys receive the receipts of the last chunks, which are stitched all at once.
 	catchUpDuration = 10 * time.Second
 	runTimeout      = 8 * time.Minute
@@ -34,9 +33,11 @@ const (
 // clusterConfig is what the coordinators and the simulated peers share. A child process receives it as JSON.
 type clusterConfig struct {
 	WorkerCount, StoreCount, SegmentCount int
-	Directory                             string
-	Secret                                []byte
-	Addresses                             []string // of the coordinators
+	// SyncDuration is how long the workers take for all segments, if each has a lease throughout.
+	SyncDuration time.Duration
+	Directory    string
+	Secret       []byte
+	Addresses    []string // of the coordinators
 }
 
 func (c *clusterConfig) getTarget() chain.Sequence { return segmentSize.Range(c.SegmentCount - 1).Last }
@@ -118,7 +119,8 @@ func (c *cluster) startPeers(group *sync.WaitGroup) {
 		})
 	}
 	group.Go(func() {
-		for ticks := time.Tick(segmentInterval); c.ctx.Err() == nil; <-ticks {
+		interval := c.SyncDuration * time.Duration(c.WorkerCount) / time.Duration(c.SegmentCount)
+		for ticks := time.Tick(interval); c.ctx.Err() == nil; <-ticks {
 			for _, worker := range workers {
 				worker.commitSegments()
 			}
@@ -218,7 +220,7 @@ func (c *cluster) run() {
 // TestSmallClusterFailsOverAndRebuilds runs in virtual time, so its limits cover timers and round trips, and no computation.
 func TestSmallClusterFailsOverAndRebuilds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, clusterConfig{WorkerCount: 20, StoreCount: 9, SegmentCount: 600})
+		c := newCluster(t, clusterConfig{WorkerCount: 20, StoreCount: 9, SegmentCount: 600, SyncDuration: 4 * time.Second})
 		network := memnet.New()
 		peers := network.StartProcess("peers")
 		defer time.Sleep(time.Minute) // The goroutines that still sleep must end within the bubble.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"syscall"
@@ -117,9 +118,11 @@ func findFreeAddresses(count int) (addresses []string) {
 
 // BenchmarkCoordinatorAtFullSize commits 66M ledgers from 2,000 workers to 128 stores in three zones, at 10,000 segments a second.
 func BenchmarkCoordinatorAtFullSize(b *testing.B) {
+	// The peers stand for many machines, so their shared garbage collector should not delay them.
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	c := newCluster(b, clusterConfig{
 		WorkerCount: *workerCountFlag, StoreCount: *storeCountFlag, SegmentCount: *segmentCountFlag,
-		Addresses: findFreeAddresses(coordinatorCount),
+		SyncDuration: 26 * time.Second, Addresses: findFreeAddresses(coordinatorCount),
 	})
 	c.listen = func() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }
 	c.startCoordinator = func(index int) func(string) {

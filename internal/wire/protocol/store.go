@@ -29,8 +29,8 @@ type StoreReport struct {
 	// Digests, Held and Changes answer StoreCommand.Inventory, in as many messages as
 	// needed; InventoryComplete marks the last. Afterwards Changes reports each
 	// segment as soon as it is durable and searchable, or gone, in order.
-	Digests           []chain.Hash // the store's checkpoint digests from Inventory.DigestsFrom on
-	Held              []HeldRun    // end below Inventory.ReceiptsFrom
+	Digests           DigestList // the store's checkpoint digests from Inventory.DigestsFrom on
+	Held              []HeldRun  // end below Inventory.ReceiptsFrom
 	Changes           []SegmentChange
 	InventoryComplete bool
 
@@ -112,7 +112,7 @@ type StoreCommand struct {
 	// DigestStart+i. DigestStart is at most the store's DigestCount, and later ones are dropped.
 	// Digests need no fsync but must be checksummed; the coordinator resends what is lost.
 	DigestStart int
-	Digests     []chain.Hash
+	Digests     DigestList
 	// Stitched names held segments that clients may read. None ends above the committed Record.Stitched.
 	Stitched []chain.SegmentID `json:",omitempty"`
 	// Prepare, unless it is 0, is a ledger up to which all Digests and Stitched were sent. The store answers with
@@ -151,7 +151,7 @@ type InventoryRequest struct {
 	// ReceiptsFrom starts an aligned range. Marked full segments below it are reported
 	// in Held; all other segments are reported with their receipts.
 	ReceiptsFrom chain.Sequence
-	// DigestsFrom is the index of the last checkpoint whose digest the leader has, or 0.
+	// DigestsFrom is the index of the first checkpoint whose digest is requested.
 	DigestsFrom int
 }
 

@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ledgersync/internal/coordinator/cloning"
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+func listReceiptHolders(stores []*fakeStore, receiptCount int) []*fakeStore {
+	return slices.DeleteFunc(slices.Clone(stores), func(store *fakeStore) bool {
+		return len(store.openReplica(true).GetContents().Receipts) < receiptCount
+	})
+}
+
+func TestReceiptsStayOnAFewStoresAndOutliveTheCoordinator(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 14)
+		receipts := listReceipts(0, 2)
+		receipts[2].TransactionCount = 5
+		upload(receipts, stores[12], stores[13])
+		n.waitForWatermark(receipts[2].Range.Last)
+		time.Sleep(lateDuration)
+		holders := listReceiptHolders(stores, len(receipts))
+		if len(holders) != receiverStoreCount {
+			t.Fatalf("stores with the receipts: expected %d, actual %d", receiverStoreCount, len(holders))
+		}
+
+		stopStores(holders[0], holders[1])
+		time.Sleep(lateDuration)
+		if actual := len(listReceiptHolders(stores, len(receipts))); actual != receiverStoreCount+2 {
+			t.Fatalf("stores with the receipts after two have stopped: expected %d, actual %d", receiverStoreCount+2, actual)
+		}
+
+		// With the segments lost too, only a replica has their receipts.
+		for _, store := range stores {
+			store.update(func() { clear(store.receipts) })
+		}
+		n.restartEmpty()
+		n.waitForStatus("the receipts are restored", func(status *protocol.Status) bool {
+			return status.Progress.Transactions == 5 && len(status.UnavailableRanges) == 1
+		})
+	})
+}
+
+func TestHistoryIsSettledInFewerCommitsOnManyStores(t *testing.T) {
+	l := &leader{server: new(server), hub: &hub{record: new(protocol.Record)}, stores: &storeSet{members: map[string]*member{}}}
+	l.prefix = newPrefix(testSegmentSize, &l.problems)
+	const target = 10_000_000
+	l.options.ContentDigest.Ledger = target
+	l.settlingTime = time.Now()
+	for _, test := range []struct {
+		storeCount int
+		floor      chain.Sequence
+		settled    chain.Sequence
+		elapsed    time.Duration
+		isDue      bool
+	}{
+		{4, 1023, 0, tickInterval * 2, true},
+		{48, 1023, 0, tickInterval * 2, false},
+		{500, 1023, 0, maxSettlingDelay, true},
+		{48, target - 1, target - 2, 0, true},
+		{48, target / 2, 0, 0, true},
+	} {
+		clear(l.stores.members)
+		for index := range test.storeCount {
+			l.stores.members[FormatName(index)] = nil
+		}
+		l.prefix.floor.Ledger = test.floor
+		l.record.Stitched.Ledger = test.settled
+		if actual := l.isSettlingDue(l.settlingTime.Add(test.elapsed)); actual != test.isDue {
+			t.Errorf("%+v: actual %v", test, actual)
+		}
+	}
+}
+
+func TestPrefixChecksumEqualsThatOfAllItsDigests(t *testing.T) {
+	var digests []chain.Hash
+	for index := range 10 {
+		digests = append(digests, chain.Hash{byte(index + 1), 7: byte(index * index)})
+	}
+	var cached prefixChecksum
+	for _, test := range []struct{ length, count int }{{10, 7}, {10, 9}, {10, 2}, {10, 10}, {4, 3}, {10, 0}} {
+		expected := chain.ComputeDigestChecksum(digests[:test.count])
+		if actual := cached.computeChecksum(digests[:test.length], test.count); actual != expected {
+			t.Errorf("%+v: expected %x, actual %x", test, expected, actual)
+		}
+	}
+}
+
+func TestOneStepStitchesALimitedNumberOfRanges(t *testing.T) {
+	h := newHub(testIdentity, new(protocol.Record))
+	p := newPrefix(testSegmentSize, &h.problems)
+	p.clones = cloning.New(p.size, p.anchors, chain.Anchor{}, false)
+	replays := newWorkerSet(h, p, 0, 0).scheduler
+	store := p.table.AddStore(protocol.Member{Name: "store"})
+	p.table.SetCondition(store, inventory.Connected)
+	for _, receipt := range listReceipts(0, maxStitchedRanges+9) {
+		p.addCopy(time.Now(), store, protocol.SegmentChange{Receipt: receipt})
+	}
+	for _, expected := range []int{maxStitchedRanges, maxStitchedRanges + 10} {
+		requireNoError(t, p.stitchSegments(time.Now(), replays))
+		if actual := p.size.Index(p.floor.Ledger + 1); actual != expected {
+			t.Fatalf("stitched ranges: expected %d, actual %d", expected, actual)
+		}
+	}
+}
