@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 const (
@@ -74,9 +76,10 @@ func (c *Change) VisitAssets(visit func(asset []byte)) {
 		visit(c.Key[ownerEnd:])
 	case entry == nil:
 	case entryType == xdr.LedgerEntryTypeOffer:
-		offer := entry.MustData().MustOffer()
-		visit(offer.MustSelling().MustRaw())
-		visit(offer.MustBuying().MustRaw())
+		terms := xdrcursor.Cursor(entry)
+		terms.ReadBytes(entryDataOffset + len(c.Key))
+		visit(terms.ReadAsset())
+		visit(terms.ReadAsset())
 	case entryType == xdr.LedgerEntryTypeClaimableBalance:
 		visit(entry.MustData().MustClaimableBalance().MustAsset().MustRaw())
 	case entryType == xdr.LedgerEntryTypeLiquidityPool:

@@ -101,7 +101,8 @@ func (w *metaWalker) walkLedgerEnd(version uint32) {
 
 // walkTransaction starts at the transaction's result.
 func (w *metaWalker) walkTransaction(ledgerMetaVersion uint32) bool {
-	xdrcursor.ReadValue[xdr.TransactionResultPairView](&w.Cursor)
+	w.ReadBytes(len(xdr.Hash{}))
+	w.ReadResult()
 	feeChanges := w.walkChanges(StageFee)
 	start := w.Cursor
 	w.walkTransactionMeta()

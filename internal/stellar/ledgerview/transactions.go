@@ -66,7 +66,7 @@ func walkResults(record []byte, visit func(Transaction) bool) error {
 		remaining.ReadUint32() // ledgerSeq
 		for index := range int(remaining.ReadUint32()) {
 			transaction := Transaction{Index: index, Hash: chain.Hash(xdrcursor.ReadValue[xdr.HashView](&remaining))}
-			transaction.Result = xdrcursor.ReadValue[xdr.TransactionResultView](&remaining)
+			transaction.Result = remaining.ReadResult()
 			result := xdr.TransactionResultView(transaction.Result).MustResult()
 			if hasInnerResult(result.MustCode()) {
 				transaction.InnerHash = chain.Hash(result.MustInnerResultPair().MustTransactionHash().MustRaw())

@@ -19,10 +19,7 @@ const (
 // ReadEntry is ReadValue for a LedgerEntry. Accounts, trust lines, offers, contract data and TTLs make up most of the meta,
 // and are measured without the SDK's call for each field. The SDK measures all other forms, and reports malformed ones.
 func (c *Cursor) ReadEntry() []byte {
-	if sizeBytes := words(*c).measureEntry(); sizeBytes <= min(len(*c), unmeasured-1) {
-		return c.ReadBytes(sizeBytes)
-	}
-	return ReadValue[xdr.LedgerEntryView](c)
+	return readMeasured[xdr.LedgerEntryView](c, words(*c).measureEntry())
 }
 
 // MeasureTrustLineAsset returns the size of the TrustLineAsset at the start of data.
@@ -42,7 +39,7 @@ func (w words) getWord(offset int) uint32 {
 	if offset+4 > len(w) {
 		return math.MaxUint32
 	}
-	return binary.BigEndian.Uint32(w[offset:])
+	return binary.BigEndian.Uint32(w[offset : offset+4])
 }
 
 // skipZero skips sizeBytes that start with the discriminant 0.
@@ -79,7 +76,7 @@ func (w words) measureEntry() int {
 	case xdr.LedgerEntryTypeTrustline:
 		offset = w.skipTrustLineExtension(w.skipAsset(offset) + 8 + 8 + 4) // balance, limit and flags
 	case xdr.LedgerEntryTypeOffer:
-		offset = w.skipZero(w.skipAsset(w.skipAsset(offset+8))+8+8+4, 4) // offerID; amount, price and flags
+		offset = w.skipOfferTerms(offset)
 	case xdr.LedgerEntryTypeContractData:
 		offset = w.skipValue(w.skipContractDataKey(w.skipZero(4+4, 4)), 0)
 	case xdr.LedgerEntryTypeTtl:
@@ -91,6 +88,11 @@ func (w words) measureEntry() int {
 		offset = w.skipOptionalAccountID(offset + 4) // sponsoringID
 	}
 	return w.skipZero(offset, 4)
+}
+
+// skipOfferTerms skips an OfferEntry after its seller.
+func (w words) skipOfferTerms(offset int) int {
+	return w.skipZero(w.skipAsset(w.skipAsset(offset+8))+8+8+4, 4) // offerID; amount, price and flags
 }
 
 // skipAccountFields skips the fields from balance to signers.

@@ -17,7 +17,7 @@ type TransactionSet struct {
 // ReadTransactionSet reads a set of either kind. visit, which may be nil, receives the envelopes in stored order.
 func (c *Cursor) ReadTransactionSet(isGeneralized bool, visit func(envelope []byte)) TransactionSet {
 	return c.WalkTransactionSet(isGeneralized, func() {
-		if envelope := ReadValue[xdr.TransactionEnvelopeView](c); visit != nil {
+		if envelope := c.ReadEnvelope(); visit != nil {
 			visit(envelope)
 		}
 	})

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
+
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 const (
@@ -19,6 +21,7 @@ type dictionary struct {
 	index hashTable // into terms, in words
 	// terms has a header and the content of each term. They are adjacent, so that a hit costs one cache miss less.
 	terms                 []byte
+	termCount             int
 	shortTable, longTable []byte
 }
 
@@ -32,8 +35,9 @@ const (
 	termHeaderBytes     = 20
 )
 
-func (d *dictionary) reset(cellCount int) {
-	d.index.reset(cellCount)
+func (d *dictionary) reset() {
+	d.index.reset(minCellCount)
+	d.termCount = 0
 	d.terms, d.shortTable, d.longTable = append(d.terms[:0], make([]byte, termHeaderBytes)...), d.shortTable[:0], d.longTable[:0]
 }
 
@@ -91,6 +95,18 @@ func (d *dictionary) addTerm(cell *tableCell, content []byte, hash uint64, offse
 	terms := order.AppendUint32(order.AppendUint32(order.AppendUint64(d.terms, hash), uint32(len(content))), uint32(offset))
 	terms = append(append(order.AppendUint16(order.AppendUint16(terms, 1), 0), content...), 0, 0, 0)
 	d.terms = terms[:len(terms)&^(wordBytes-1)]
+	if d.termCount++; 2*d.termCount > len(d.index.cells) {
+		d.growIndex()
+	}
+}
+
+// growIndex doubles the index. It starts small, because the few terms of most dictionaries then stay in the CPU's caches.
+func (d *dictionary) growIndex() {
+	d.index.reset(len(d.index.cells))
+	for offset := termHeaderBytes; offset < len(d.terms); {
+		d.index.find(binary.LittleEndian.Uint64(d.terms[offset:])).set(int32(offset / wordBytes))
+		offset += termHeaderBytes + xdrcursor.PadLength(int(binary.LittleEndian.Uint32(d.terms[offset+termSizeOffset:])))
+	}
 }
 
 // countUse records the use of a term, which may move it into a table.

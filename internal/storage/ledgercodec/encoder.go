@@ -15,11 +15,10 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// The meta for each cell of the encoder's tables, which keeps them at most about half full.
+// The meta for each cell of the planner's tables, which keeps them at most about half full.
 const (
-	metaBytesPerPlannerCell    = 512
-	metaBytesPerDictionaryCell = 1024
-	minCellCount               = 256
+	metaBytesPerPlannerCell = 512
+	minCellCount            = 256
 )
 
 // encoder holds the state of one block. Its output depends only on the ledgers.
@@ -81,7 +80,7 @@ func (e *encoder) reset(networkID chain.Hash, ledgers []chain.Ledger) {
 	}
 	e.planner.reset(minCellCount + metaBytes/metaBytesPerPlannerCell)
 	for index := range e.patcher.dictionaries {
-		e.patcher.dictionaries[index].reset(minCellCount + metaBytes/metaBytesPerDictionaryCell)
+		e.patcher.dictionaries[index].reset()
 	}
 	clear(e.patcher.numbers[:])
 	e.networkID, e.ledgerTable, e.patcher.heap = networkID, e.ledgerTable[:0], e.patcher.heap[:0]

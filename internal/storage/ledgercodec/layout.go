@@ -206,7 +206,9 @@ func (l *layout) readOperations(start int32) {
 	xdrcursor.ReadValue[xdr.MemoView](&l.cursor)
 	l.addPiece(pieceTransaction, start)
 	for range l.cursor.ReadUint32() {
-		readPiece[xdr.OperationView](l, pieceOperation)
+		start = l.getPosition()
+		l.cursor.ReadOperation()
+		l.addPiece(pieceOperation, start)
 	}
 }
 
@@ -247,7 +249,8 @@ const maxJoinedResultBytes = 64
 // readResult reads a TransactionResult.
 func (l *layout) readResult() {
 	c, start := &l.cursor, l.getPosition()
-	result := xdrcursor.Cursor(xdr.TransactionResultView(*c).MustRaw())
+	following := *c
+	result := following.ReadResult()
 	end := start + int32(len(result))
 	if l.isCoarse {
 		c.ReadBytes(len(result))
@@ -266,7 +269,9 @@ func (l *layout) readResult() {
 		if count := c.ReadUint32(); count > 1 && int(end-start) > maxJoinedResultBytes+int(count)*minResultBytes {
 			l.addPiece(pieceOther, start)
 			for range count {
-				readPiece[xdr.OperationResultView](l, pieceResult)
+				start = l.getPosition()
+				c.ReadOperationResult()
+				l.addPiece(pieceResult, start)
 			}
 			start = end
 		}

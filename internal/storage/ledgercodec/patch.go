@@ -14,7 +14,7 @@ const (
 	minLowWord = 1 << 21
 	// minReferencedNumber is the smallest number whose encoding may be longer than a distance.
 	minReferencedNumber = 1 << 7
-	numberTableBits     = 12
+	numberTableBits     = 11
 	maxHundreds         = 10
 )
 
@@ -43,7 +43,7 @@ type numberCell struct {
 	offset int32
 }
 
-// argument is an opcode in the high byte, and below it a number, the offset of a referenced number, or the extent of a content in the value.
+// argument is an opcode in the high byte, and a number, the offset of a referenced number, or the extent of a content in the value.
 type argument uint64
 
 const (

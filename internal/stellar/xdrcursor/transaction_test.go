@@ -1,0 +1,58 @@
+package xdrcursor
+
+import (
+	"encoding/binary"
+	"math/rand"
+	"slices"
+	"testing"
+
+	"github.com/stellar/go-stellar-sdk/gxdr"
+	"github.com/stellar/go-stellar-sdk/randxdr"
+	"github.com/stellar/go-stellar-sdk/xdr"
+	goxdr "github.com/xdrpp/goxdr/xdr"
+)
+
+// Each random value that is measured without the SDK is also truncated at every word, and has every word replaced.
+func TestMeasuredTransactionsAgreeWithTheSDK(t *testing.T) {
+	for name, test := range map[string]struct {
+		newValue    func() goxdr.XdrType
+		skip        func(words, int) int
+		readWithSDK func(*Cursor) []byte
+	}{
+		"envelope":         {func() goxdr.XdrType { return new(gxdr.TransactionEnvelope) }, words.skipEnvelope, ReadValue[xdr.TransactionEnvelopeView]},
+		"operation":        {func() goxdr.XdrType { return new(gxdr.Operation) }, words.skipOperation, ReadValue[xdr.OperationView]},
+		"result":           {func() goxdr.XdrType { return new(gxdr.TransactionResult) }, words.skipResult, ReadValue[xdr.TransactionResultView]},
+		"operation result": {func() goxdr.XdrType { return new(gxdr.OperationResult) }, words.skipOperationResult, ReadValue[xdr.OperationResultView]},
+	} {
+		compareSizes := func(data []byte) (isMeasured bool) {
+			actual := test.skip(data, 0)
+			if actual > len(data) {
+				return false
+			}
+			var expected []byte
+			if err := Try(func() { expected = test.readWithSDK(new(Cursor(data))) }); err != nil || len(expected) != actual {
+				t.Fatalf("%s %x: expected %d bytes and error %v, actual %d", name, data, len(expected), err, actual)
+			}
+			return true
+		}
+		generator := randxdr.Generator{MaxBytesSize: 32, MaxVecLen: 2, Source: rand.NewSource(1)}
+		for measuredCount, attemptCount := 0, 0; measuredCount < 400; attemptCount++ {
+			if attemptCount > 100_000 {
+				t.Fatalf("%s: only %d values are measured without the SDK", name, measuredCount)
+			}
+			value := test.newValue()
+			generator.Next(value, randxdr.LedgerCloseMetaPresets)
+			data := gxdr.Dump(value)
+			if !compareSizes(data) {
+				continue
+			}
+			measuredCount++
+			for offset := 0; offset < len(data); offset += 4 {
+				compareSizes(data[:offset])
+				for _, word := range []int32{-13, -10, -9, -6, -4, -2, -1, 0, 1, 2, 3, 5, 6, 12, 13, 21, 29, 65, 101, 256} {
+					compareSizes(slices.Concat(data[:offset], binary.BigEndian.AppendUint32(nil, uint32(word)), data[offset+4:], make([]byte, 128)))
+				}
+			}
+		}
+	}
+}
