@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -13,8 +14,13 @@ import (
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/worker"
 )
+
+// workerTimeSlice is long because a worker has more threads than cores, and each
+// switch between them empties a core's cache. See journal/transaction-cost.md.
+const workerTimeSlice = 20 * time.Millisecond
 
 func init() { rootCommands = append(rootCommands, newWorkerCommand) }
 
@@ -87,6 +93,7 @@ func runWorker(ctx context.Context, options *workerOptions, wrapEngine func(engi
 		return err
 	}
 	defer lock.Close()
+	machine.SetBatchScheduling(workerTimeSlice)
 	return options.run(ctx, func(ctx context.Context) error {
 		return worker.Run(ctx, worker.Options{
 			Name: options.name, Zone: options.zone, Directory: options.directory, BucketDirectory: options.bucketDirectory,

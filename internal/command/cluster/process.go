@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
-	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/storage/vfs"
 )
 
@@ -137,26 +135,12 @@ func (p *Process) spawn() {
 		defer log.Close()
 		command.Stdout, command.Stderr = log, log
 	}
-	if err := p.startCommand(command); err != nil {
+	if err := command.Start(); err != nil {
 		go p.reportExit(p.scheduleRestart(err, true))
 		return
 	}
 	p.running, p.exited = command.Process, make(chan struct{})
 	go p.reap(command)
-}
-
-// startCommand starts a worker from a thread of its own, whose scheduling policy it inherits.
-func (p *Process) startCommand(command *exec.Cmd) error {
-	if p.Role != RoleWorker {
-		return command.Start()
-	}
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread() // The thread ends with this goroutine.
-		machine.SetBatchScheduling(workerTimeSlice)
-		result <- command.Start()
-	}()
-	return <-result
 }
 
 func (p *Process) reap(command *exec.Cmd) {

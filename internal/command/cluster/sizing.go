@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"runtime"
-	"time"
 
 	"ledgersync/internal/platform/machine"
 )
@@ -13,10 +12,6 @@ const (
 	typicalWorkerMemoryMB = 512
 	maxWorkerMemoryMB     = 2048
 )
-
-// workerTimeSlice is long because the workers have more threads than there are cores, and
-// each switch between them empties a core's cache. See journal/transaction-cost.md.
-const workerTimeSlice = 20 * time.Millisecond
 
 // GetDefaultWorkerCount returns one worker for each core, less one core in 16
 // for the stores, and no more than fit in memory.
