@@ -162,7 +162,11 @@ func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifi
 		ledger, err = s.closer.closeGenesis(newGenesisHeader())
 	} else {
 		input := ledgerInput{value: expected.value, record: anchored.Transactions, developmentOrder: developmentOrder}
-		if input.transactions, err = s.parseTransactions(input.record, input.value.getSetHash()); err != nil {
+		expectedSetHash := input.value.getSetHash()
+		if _, isExact := verifier.(signature.Exact); anchored.HasVerifiedSet && !isExact {
+			expectedSetHash = nil
+		}
+		if input.transactions, err = s.parseTransactions(input.record, expectedSetHash); err != nil {
 			return chain.Ledger{}, attributeToLedger(err, anchored.Sequence)
 		}
 		ledger, err = s.closer.closeLedger(input, verifier)
@@ -179,8 +183,8 @@ func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifi
 	return ledger, err
 }
 
-// parseTransactions parses a canonical legacy record, which may be nil. It checks
-// the set hash, since the header copies that hash and would not reveal a wrong record.
+// parseTransactions parses a canonical legacy record, which may be nil. It checks the set
+// hash unless expectedSetHash is nil, since the header copies that hash and would not reveal a wrong record.
 func (s *session) parseTransactions(record []byte, expectedSetHash *chain.Hash) ([]*envelope.Transaction, error) {
 	var envelopes []byte
 	expectedCount := countEnvelopes(record)
@@ -188,8 +192,10 @@ func (s *session) parseTransactions(record []byte, expectedSetHash *chain.Hash) 
 		s.envelopes = append(s.envelopes[:0], getEnvelopes(record)...)
 		envelopes = s.envelopes
 	}
-	if actual := archive.ComputeLegacySetHash(s.closer.lastHash, envelopes); actual != *expectedSetHash {
-		return nil, fmt.Errorf("transaction set: %w: expected %s, actual %s", archive.ErrHashMismatch, expectedSetHash, actual)
+	if expectedSetHash != nil {
+		if actual := archive.ComputeLegacySetHash(s.closer.lastHash, envelopes); actual != *expectedSetHash {
+			return nil, fmt.Errorf("transaction set: %w: expected %s, actual %s", archive.ErrHashMismatch, expectedSetHash, actual)
+		}
 	}
 	count := 0
 	for ; len(envelopes) > 0; count++ {

@@ -56,7 +56,11 @@ func (p *Pool) GetHeaders(ctx context.Context, request HeaderRequest) (ledgers [
 
 // GetTransactions sets Transactions in ledgers, consecutive anchored ledgers of one checkpoint.
 func (p *Pool) GetTransactions(ctx context.Context, ledgers []chain.Ledger) error {
-	return p.fetchRecords(ctx, archive.CategoryTransactions, ledgers, archive.ReadTransactions)
+	err := p.fetchRecords(ctx, archive.CategoryTransactions, ledgers, archive.ReadTransactions)
+	for index := range ledgers {
+		ledgers[index].HasVerifiedSet = err == nil
+	}
+	return err
 }
 
 // GetResults sets Results in ledgers, consecutive anchored ledgers of one checkpoint.

@@ -9,8 +9,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/stellar/go-stellar-sdk/xdr"
-
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/xdrcursor"
 )
@@ -143,14 +141,14 @@ func verifyLegacySet(header *Header, record []byte) ([]byte, error) {
 		return nil, newMismatchError("previous hash in the transaction set", header.Sequence, header.PreviousHash, actual)
 	}
 	// The envelope count is not hashed, so the envelopes must be traversed.
-	array, err := xdr.TransactionSetTxsView(record[envelopeCountOffset:]).Raw()
-	if err != nil {
+	remaining := xdrcursor.Cursor(record[previousHashOffset:])
+	if err := xdrcursor.Try(func() { remaining.ReadTransactionSet(false, nil) }); err != nil {
 		return nil, fmt.Errorf("parse transactions record of ledger %d: %w", header.Sequence, err)
 	}
-	if string(record[envelopeCountOffset+len(array):]) != emptyExtension {
+	if string(remaining) != emptyExtension {
 		return nil, fmt.Errorf("transactions record of ledger %d does not end with an empty extension", header.Sequence)
 	}
-	if ComputeLegacySetHash(header.PreviousHash, array[4:]) == header.TransactionSetHash {
+	if ComputeLegacySetHash(header.PreviousHash, record[envelopesOffset:len(record)-len(remaining)]) == header.TransactionSetHash {
 		return record, nil
 	}
 	// The stored order is not hashed either.

@@ -22,6 +22,8 @@ type Ledger struct {
 	IsStitched bool
 	// StitchedMeta is the meta that the stores serve for such input and for the ledger that is closed from it, or nil.
 	StitchedMeta []byte
+	// HasVerifiedSet marks engine input whose Transactions were checked against its header.
+	HasVerifiedSet bool
 	// VerifiedSignatures is set in engine input by engine.Preparer. It is valid only within the process.
 	VerifiedSignatures []uint64
 }

@@ -90,7 +90,10 @@ func (p *parser) readTransaction(ledgerMetaVersion uint32) (transaction Transact
 	if ledgerMetaVersion == 2 {
 		p.ReadUint32() // ExtensionPoint
 	}
-	transaction.Result = xdrcursor.ReadValue[xdr.TransactionResultPairView](&p.Cursor)
+	start := p.Cursor
+	p.ReadBytes(hashBytes)
+	p.ReadResult()
+	transaction.Result = p.GetConsumed(start)
 	transaction.outcome = parseOutcome(transaction.Result)
 	transaction.Fee = p.readChanges()
 	p.readTransactionMeta(&transaction)
