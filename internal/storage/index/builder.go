@@ -90,12 +90,27 @@ func (b *Builder) writeWindow(offset uint32, digitEnds []uint32) {
 	start := offset
 	for _, end := range digitEnds {
 		if end-start > 1 {
-			slices.SortFunc(b.window[start-offset:end-offset], compareEntries)
+			sortEntries(b.window[start-offset : end-offset])
 		}
 		start = end
 	}
 	markRepeatedMembers(b.window)
 	for i := range b.window {
 		b.writer.addEntry(&b.window[i])
+	}
+}
+
+// sortEntries is an insertion sort, since entries are mostly few or in order. It gives up after a few moves for each entry.
+func sortEntries(entries []Entry) {
+	remainingMoves := 8 * len(entries)
+	for next := 1; next < len(entries); next++ {
+		for index := next; index > 0 && entries[index].isLess(&entries[index-1]); index-- {
+			entries[index], entries[index-1] = entries[index-1], entries[index]
+			remainingMoves--
+		}
+		if remainingMoves < 0 {
+			slices.SortFunc(entries, compareEntries)
+			return
+		}
 	}
 }

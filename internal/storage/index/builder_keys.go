@@ -47,6 +47,9 @@ type recentAccount struct {
 	prefix     uint64         // of its NewAccountKey; 0 in an empty slot
 	ledger     chain.Sequence // the last for which that key was added
 	entryIndex uint32         // of that entry in Builder.entries
+	// entryPrefix is that of the NewEntryKey of its account entry, or 0 before that has changed.
+	entryPrefix uint64
+	entryLedger chain.Sequence // the last for which that key was added
 }
 
 type assetState struct {
@@ -156,18 +159,34 @@ func (b *Builder) addChange(change *ledgerview.Change) {
 	}
 	b.addChangedParticipant(change)
 	visitLists(change, b.addMember)
+	if entryType == xdr.LedgerEntryTypeAccount {
+		b.addAccountEntry(owner, change.Key)
+		return
+	}
 	if change.IsCreation && entryType == xdr.LedgerEntryTypeTrustline {
 		b.addKey(newHolderKey(change.Key))
 	}
 	slot := xxhash.Sum64(change.Key) % recentSlotCount
 	isRepeated := string(b.recentKeys[slot]) == string(change.Key)
 	// The asset of a trust line is part of its key; those of an offer can change within a ledger.
-	if entryType != xdr.LedgerEntryTypeAccount && (!isRepeated || entryType != xdr.LedgerEntryTypeTrustline) {
+	if !isRepeated || entryType != xdr.LedgerEntryTypeTrustline {
 		change.VisitAssets(b.addAsset)
 	}
 	if !isRepeated {
 		b.recentKeys[slot], b.usedKeySlots = change.Key, append(b.usedKeySlots, uint16(slot))
 		b.addKey(newEntryKey(change.Key, func(account [32]byte) uint64 { return b.findAccount(account).prefix }))
+	}
+}
+
+// addAccountEntry adds the NewEntryKey of ledgerKey, the key of the entry of account.
+func (b *Builder) addAccountEntry(account [32]byte, ledgerKey []byte) {
+	slot := b.findAccount(account)
+	if slot.entryPrefix == 0 {
+		slot.entryPrefix = NewEntryKey(ledgerKey).Prefix
+	}
+	if slot.entryLedger != b.sequence {
+		slot.entryLedger = b.sequence
+		b.addKey(Key{Prefix: slot.entryPrefix})
 	}
 }
 
@@ -191,7 +210,10 @@ func (b *Builder) addEvent(_ int, event xdr.ContractEventView) {
 // findAccount returns the slot of account, which replaces any other account there.
 func (b *Builder) findAccount(account [32]byte) *recentAccount {
 	slot := &b.recentAccounts[binary.BigEndian.Uint16(account[:])%recentSlotCount]
-	if slot.account != account || slot.prefix == 0 {
+	order, known := binary.LittleEndian, &slot.account // The operator != would call a function.
+	difference := (order.Uint64(known[0:]) ^ order.Uint64(account[0:])) | (order.Uint64(known[8:]) ^ order.Uint64(account[8:])) |
+		(order.Uint64(known[16:]) ^ order.Uint64(account[16:])) | (order.Uint64(known[24:]) ^ order.Uint64(account[24:]))
+	if difference != 0 || slot.prefix == 0 {
 		*slot = recentAccount{account: account, prefix: computeAccountPrefix(account)}
 	}
 	return slot
