@@ -155,3 +155,31 @@ func testDerivedBucketsAreServedByEveryStoreOrUnavailable(t *testing.T) {
 		t.Fatalf("expected an unavailable input, actual %v", err)
 	}
 }
+
+func TestGzipObjectOfFormat2IsServedAsItIs(t *testing.T) {
+	runInBubble(t, testGzipObjectOfFormat2IsServedAsItIs)
+}
+
+func testGzipObjectOfFormat2IsServedAsItIs(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
+	file, objects := source.WriteSegmentWithObjects(t, segmentSize.Range(0))
+	s := newCluster(t).startStore(newMemoryOptions("store"))
+	s.cluster.watermark.Store(63)
+	for id := range objects {
+		name := archive.File{Category: archive.CategoryBucket, Bucket: id.Hash}
+		expected := source.WriteArchive(t)[name.Path()]
+		var object bytes.Buffer
+		requireNoError(t, segment.WriteObject(&object, id, func(output io.Writer) error {
+			_, err := output.Write(expected)
+			return err
+		}))
+		content := bytes.NewReader(object.Bytes())
+		requireNoError(t, s.cluster.client.UploadObject(t.Context(), s.Address, id.String(), content, content.Size(), nil))
+		requireNoError(t, s.upload(file))
+		served, err := s.reader.OpenArchiveFile(t.Context(), name, reader.AccessSize)
+		requireNoError(t, err)
+		if actual, err := io.ReadAll(served); err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("expected the stored file of %d bytes, actual %d bytes, error %v", len(expected), len(actual), err)
+		}
+	}
+}
