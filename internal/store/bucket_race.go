@@ -32,7 +32,7 @@ func (s *server) findRival(request *http.Request, hash chain.Hash) bucketcache.R
 	if route.Address == "" || parameters.Has(storeclient.UnprovenParameter) {
 		return nil
 	}
-	route.CommitCheckpoint, _ = parseSequence(parameters.Get(storeclient.CommitParameter)) // It is only a hint.
+	// Without a CommitCheckpoint the peer does not merge, for which it might wait for inputs from this slow store.
 	return peerBucket{s.client, route, hash}
 }
 
