@@ -80,4 +80,6 @@ The steps of the second row were not timed apart. [Performance](../docs/performa
 | Lookups send each key to every bucket | 13 GB, beside 148 GB of uploads | Filters at the worker |
 | Clients wait behind lookups and compressions | Their p99 is worse than at 3b8b471 | Reserving a core of each store. [Scheduling the cores](store-scheduling.md) followed |
 
+[Served buckets](served-buckets.md) followed.
+
 A clone has the same tail: 97.5% of it took 31 s, and the proof and upload of that one object took until 62 s.
