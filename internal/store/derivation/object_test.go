@@ -20,7 +20,8 @@ func TestObjectIsServedAsItsArchiveFile(t *testing.T) {
 	var stored, expected bytes.Buffer
 	requireNoError(t, segment.EncodeFile(&stored, bytes.NewReader(content)))
 	requireNoError(t, archive.WriteBucketFile(&expected, bytes.NewReader(content)))
-	source := &testSource{segments: []*segment.Reader{{}}, replaceFile: func(chain.Hash) io.ReadSeeker { return bytes.NewReader(stored.Bytes()) }}
+	source := &testSource{segments: []*segment.Reader{{}}}
+	source.replaceFile = func(chain.Hash) io.ReadSeeker { return bytes.NewReader(stored.Bytes()) }
 	bucket := segment.BucketInfo{Hash: sha256.Sum256(content), Checkpoint: 63, Storage: segment.StorageObject, SizeBytes: int64(len(content))}
 
 	for _, maxSerialBytes := range []int64{bucket.SizeBytes, bucket.SizeBytes - 1} {
