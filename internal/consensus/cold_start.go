@@ -76,6 +76,8 @@ func findNewest(reports []report) *State {
 type round struct {
 	ballot ballot
 	roster roster
+	// probed is the highest position that a member reported before the round. The others' States need not name that member.
+	probed Position
 	// sealed has one report for each member, and no longer changes once isChecking is true.
 	sealed     []report
 	isChecking bool
@@ -90,7 +92,12 @@ func (r *round) addSeal(sealed report) {
 	}
 	r.sealed = slices.DeleteFunc(r.sealed, func(earlier report) bool { return earlier.memberKey == sealed.memberKey })
 	r.sealed = append(r.sealed, sealed)
-	r.isChecking = r.roster.checkReports(r.sealed) == nil
+	r.isChecking = r.isSufficient(r.sealed)
+}
+
+// isSufficient reports whether the round may proceed from reports.
+func (r *round) isSufficient(reports []report) bool {
+	return r.roster.checkReports(reports) == nil && findNewest(reports).Position.compare(r.probed) >= 0
 }
 
 // addConfirmation records the answer of key to the check. It returns false if the round has failed.

@@ -110,6 +110,10 @@ func (m *machine) startColdStartIfDue() {
 	if canElectLeader(reports) && m.now.Sub(t.completeTime) < electionAllowance*m.timeout {
 		return
 	}
+	// If every other disk is old, a forgotten store may have returned since. One that runs gets the time to say so.
+	if len(findNewest(reports).ForgottenStores) > 0 && m.now.Sub(t.completeTime) < m.timeout {
+		return
+	}
 	// The clock is no part of the proof. It makes this generation exceed those of removed members as well, so that they can return.
 	generation := max(uint64(max(0, m.now.UnixMilli())), findNewest(reports).Position.Generation+1, t.lastGeneration+1)
 	for _, p := range m.peers {
@@ -117,7 +121,7 @@ func (m *machine) startColdStartIfDue() {
 	}
 	t.lastGeneration = generation
 	t.completeTime = time.Time{}
-	t.round = &round{ballot: ballot{Generation: generation, ProcessID: m.self.ProcessID}, roster: t.roster}
+	t.round = &round{ballot: ballot{Generation: generation, ProcessID: m.self.ProcessID}, roster: t.roster, probed: findNewest(reports).Position}
 	m.sendRound()
 }
 
@@ -139,7 +143,7 @@ func (m *machine) canFinishRound() bool {
 			return false
 		}
 	}
-	return r.roster.checkReports(m.listReports()) == nil
+	return r.isSufficient(m.listReports())
 }
 
 func (m *machine) sendRound() {

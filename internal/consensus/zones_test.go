@@ -113,3 +113,29 @@ func TestVotersReplaceASilentLeaderWithoutASplitVote(t *testing.T) {
 		}
 	})
 }
+
+// The old disks do not know that the store has returned, so they do not require it.
+func TestColdStartHearsARunningStoreThatOldDisksHaveForgotten(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
+		runCluster(t, 4, 1, func(c *testCluster) {
+			others := c.listOthers("s3")
+			c.kill("s3")
+			c.mustUpdate("c0", func(record *protocol.Record) { record.FindStore("s3").IsReplaced = true })
+			time.Sleep(2 * absenceTimeout)
+			oldDisks := map[string]State{}
+			for _, name := range others {
+				oldDisks[name] = c.hosts[name].readDisk()
+			}
+			c.start("s3")
+			c.setWatermark("c0", 9)
+			c.expectWatermark(9, 10*time.Second, "s3")
+			c.kill(others...)
+			for name, state := range oldDisks {
+				c.hosts[name].writeDisk(state)
+			}
+			c.network.AddDelay([]string{"s3"}, others, delay)
+			c.start(others...)
+			c.expectWatermark(9, 10*time.Second, c.listAll()...)
+		})
+	}
+}
