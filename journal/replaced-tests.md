@@ -92,3 +92,20 @@ Another model, which wrote none of them, compared these with their versions at `
 |---|---|
 | After an edit and `settings apply`, status compares the node with the file that the leader read at its start. Its errors advised to repeat the command, or to set the old value | Fixed: they and the manual advise a restart |
 | A coordinator surveys the mirrors of its configuration at each start, so a removed mirror still gets requests for header files. `clone_from` also comes from the configuration | Open, and documented. ad0d03ff has the same survey. It starts before the record is known, and stores no ledger |
+
+## Zones, the index and replayable runs
+
+A model that wrote none of these changes read each diff. "Planted" means that the defect was put into the product once.
+
+| Change | Verdict |
+|---|---|
+| The tests of `PlanMoves` became tests of one planner | Each fault is still injected. Planted moves to an inaccessible or stalled store, moves without a limit, and a deletion without a verification each fail a test. Every step now also checks replicas and zones |
+| Their bounds | Looser, as groups require: an added store may cost twice the least number of copies instead of exactly that, a repair 9/8 of it, and shares may differ by a quarter. A repair is bounded by the 4 partners of a lost zone, no longer by 5 of 7 stores. None of these is a promise of the manual |
+| `TestMovesContinueIfASurplusDeletionTakesACopyFromTheAddedStore` is gone | Its outcome, that moves end only when all is placed, is required by every test that settles |
+| New rules without a test | A planted deletion of the only copy in another zone passed the package. `TestRandomChangesDeleteNoNeededCopyAndEndWithEverySegmentPlaced` now fails for it. Two preferences are still untested there: repairs to another zone outside any group, and no moves to a failing disk |
+| The search's assumption leaves out forgotten stores | A narrower promise, which the manual states. Its case was later split, and neither half has a return together with a rollback. `TestColdStartHearsARunningStoreThatOldDisksHaveForgotten` has, and [failed](zone-and-shard-check.md) |
+| `TestStoreWithoutCreditDelaysOnlyOneSegment`, the coverage test, and the index's tests under key rules 3 | As strict. The test of outdated runs is stricter: it reads a file of the release, under both old rules. The pinned hash is of the new rules. The parity test damages 16 pages instead of 32 of a smaller file, and still requires `ErrCorrupt` |
+| Five tests moved to virtual time | The same assertions. One is stricter, since it has one attempt instead of five |
+| `TestMirrorScenarios` runs in replayable children | The same cases and checks. Each now has one order of events for each commit, where it had a new one in each run |
+| The request timeout of `TestHistoryRequestsStayWithinTheBudgetWhenLedgersExceedTheirEstimate` | Unchanged without the race detector, and four times as long with it. The test asserts the number of concurrent reads and status 200, not a time, so it is as strict |
+| The hang detector needs a blocked goroutine, and counts a runnable one outside the bubble | A lock that stops virtual time is still reported, and a loop after 40 s of CPU time. A run in which nothing is runnable or blocked on a lock would now wait without a report, but virtual time advances in that state unless a goroutine is in a system call, which was never reported |

@@ -1,0 +1,36 @@
+# An independent check of zones, forgotten stores and index shards
+
+A model that wrote none of these redesigns listed their promises, read the code, and checked the clients' records under faults. Simulated times are virtual. Real processes ran on a machine with a load of about 100.
+
+## Found and fixed
+
+| Finding | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Queries failed for up to 8 s when a zone failed a few seconds after another had returned | A message that had waited out the fault counted as a round trip. Most pairs of members then exchange nothing, so it slowed raft's clock eightfold for 10 s | A round trip that has risen is measured again at each heartbeat, for that long | 4 of 16 simulated runs over 5 s | 0 of 56, at most 4.9 s |
+| That 4.9 s | A silent leader was replaced by raft's random timeouts, and one election in twenty was split. Status takes 1.25 s more | The voters stand in turn, as after a kill, and a waiting voter's random timeout stops | Longest of 500 elections 4.0 s | 1.6 s of 750; queries at most 3.1 s in 30 runs |
+| The watermark fell in a cold start, beside a running store that had it | The store had been forgotten and had returned, and all other disks were then rolled back. The round ended with the members that those disks name | The round must include the newest State that was reported, and waits one failure timeout if any store is forgotten | 3 of 3 unit runs | 0 of 10 |
+| A shard of another node was adopted, and would prove transactions absent | Its files named only the slice. Found by reading | Their digest includes the node and instance IDs | | |
+
+The third case was outside the manual's promise, and still is if the store is absent or takes longer. A forgotten coordinator gets no such wait, since no State lists it.
+
+Options for the first: probing every slow peer all the time would keep all pairs of members connected on slow links. Raising the timeout only after a second sample would delay the adaptation by a round trip, of up to 4 s.
+
+## Tried without a finding
+
+| Promise | Runs | Result |
+|---|---|---|
+| No wrong "not found", balance or short page from a shard | 46 simulated runs and one real one, with 10 to 12 stores: damaged and deleted shards, old and empty disks, drains, kills and pauses during the copy | Held |
+| The watermark is linearizable around a cold start without a zone | 66 simulated runs and one real one. The zone returns during the cold start or never, and others have old or empty disks | Held, without an operator |
+| Queries return within 5 s | Real processes, 12 stores, 200 queries a second: 5 frozen zones in turn and a killed one, and the same with partitions | At most 3.2 s |
+| No needed copy is deleted | 3,000 random histories of the planner. 40 simulated runs in which drains, failovers and the fault of a store meet the moves after a zone's return | Held. No acting leader was ever `repairing` |
+| No 503 in ordinary use | One store on two cores, five kinds of request | None with 60 clients. With 200, over half of the long history pages and statements were refused, as the manual says, and no other kind |
+| Covers, balances around a gap, and shards during a change of the key rules | Read only | No defect seen |
+
+The campaign had no cluster with shards, and its clients searched an account's history in one ledger only. With the kind `shards` and longer pages, a planted loss of half of a shard's account entries failed 4 of 4 runs.
+
+## Not covered
+
+- A store that joins a node with shards. Scenarios cannot add one, so only removals changed the slices.
+- An upgrade from a release with 10 or more stores.
+- Status does not name a damaged shard. The store logs it and copies it again.
+- A zone that fails within about a second of another's return may still have a majority of the voters. Status says so meanwhile.
