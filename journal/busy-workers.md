@@ -38,7 +38,7 @@ once its bucket arrives. The emulation even favours the alternatives, since its 
 
 ## Load curves
 
-`utilization_test.go` runs the scheduler against 48 emulated workers, with 60 s of work for each, starts of 3 core-s and an estimate from 256 samples. None needed a change of the planner.
+`utilization_test.go` runs the scheduler against 48 emulated workers, with 60 s of work for each, starts of 3 core-s and an estimate from 256 samples. None needed a change of the scheduler.
 
 | Case | Seconds | Leases |
 |---|---|---|
@@ -50,7 +50,23 @@ once its bucket arrives. The emulation even favours the alternatives, since its 
 | Fees that overstate the last quarter 300-fold, as contract calls do, and half of the workers at half speed | 73.5 | 134 |
 | Each worker is preempted for 5 s, once a minute on average | 79.0 | 148 |
 
-The emulation has no keys, so uniform keys were not tried.
+With real processes, `mainnet-small.json` at twice its length took 9.8 s, and 9.5 s with uniform keys (one run each).
+
+## Contract eras
+
+Those runs showed what the emulation had excused. From protocol 20 the fee pool of a generated chain suggests 90 times the operations, so 7 of 8 workers started in the last quarter, and one had all
+the rest. Splits repair that only once the others have finished, and on a large chain the stores then begin their first loads again.
+
+The survey now asks for the size of the transactions file of each sample with contracts, and converts it at the operations per byte of the last four samples before them. A chain without contracts sends no further request.
+
+| 2M transactions of protocols 1 to 30, 8 workers, two alternating runs, measured | Fees | Sizes |
+|---|---|---|
+| Snapshots loaded | 22, 21 | 16, 13 |
+| MB from the mirrors | 602, 599 | 522, 559 |
+| Seconds, at a load average of 350 to 420, which shows nothing | 39.1, 43.3 | 43.4, 33.9 |
+
+The chunks with contracts now end last, so a byte of theirs probably costs more. On the sparse `mainnet-small.json` the two runs were slower with sizes, 11.2 and 13.8 s, while the load average
+had doubled. No factor was fitted to such runs.
 
 ## Not built
 

@@ -103,8 +103,10 @@ func (s *surveyor) sampleHeaders(ctx context.Context) {
 	samples := s.fetchSamples(ctx, checkpoints)
 	s.applySamples(samples)
 	var sizing sync.WaitGroup
-	firstEstimate := s.estimate
 	if len(s.options.CloneSources) == 0 { // a clone loads few snapshots, and should leave the mirrors alone
+		s.sizeContractSamples(ctx)
+		s.applySamples(samples)
+		firstEstimate := s.estimate
 		sizing.Go(func() { s.snapshots = s.sampleSnapshots(ctx, firstEstimate, highest.LastCheckpoint()) })
 	}
 	// Where the load is high, several chunks lie between two evenly spaced samples.

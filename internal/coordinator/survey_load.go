@@ -12,6 +12,8 @@ type headerSample struct {
 	hash chain.Hash
 	// density is the mean number of operations in the ledgers of the checkpoint.
 	density float64
+	// inputBytes is the unproven size of the checkpoint's transactions file, or 0 if it is unknown.
+	inputBytes float64
 }
 
 // newHeaderSample returns the sample of a checkpoint's ledgers, or nil if a header cannot be decoded.
@@ -40,13 +42,15 @@ func countOperations(from, to *archive.Header) (count float64, isKnown bool) {
 
 // listLoadSamples accumulates the operations of ascending samples.
 func listLoadSamples(samples []*headerSample) (load []scheduler.LoadSample) {
-	var total float64
+	var total, previousDensity float64
 	previous := &headerSample{}
-	for _, sample := range samples {
+	densities, areContractsSized := listDensities(samples)
+	for index, sample := range samples {
 		count, isKnown := countOperations(&previous.Header, &sample.Header)
-		if !isKnown {
-			count = (previous.density + sample.density) / 2 * float64(sample.Sequence-previous.Sequence)
+		if !isKnown || areContractsSized && sample.hasContracts() {
+			count = (previousDensity + densities[index]) / 2 * float64(sample.Sequence-previous.Sequence)
 		}
+		previousDensity = densities[index]
 		total, previous = total+count, sample
 		load = append(load, scheduler.LoadSample{Ledger: sample.Sequence, Operations: total})
 	}

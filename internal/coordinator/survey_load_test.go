@@ -35,3 +35,20 @@ func TestInflationIsNotCountedAsLoad(t *testing.T) {
 		t.Errorf("load: expected %v, actual %v", expected, actual)
 	}
 }
+
+func TestContractFeesAreNotCountedAsLoad(t *testing.T) {
+	newSample := func(sequence chain.Sequence, version uint32, feePool int64, density, inputBytes float64) *headerSample {
+		header := archive.Header{Sequence: sequence, Version: version, BaseFee: 100, FeePool: feePool}
+		return &headerSample{Header: header, density: density, inputBytes: inputBytes}
+	}
+	// The file of 10 operations a ledger has 81,920 bytes. Those with contracts are twice as large, and the last size is unknown.
+	samples := []*headerSample{
+		newSample(1000, 19, 1e6, 10, 81_920),
+		newSample(2000, 20, 51e6, 1000, 163_840),
+		newSample(3000, 23, 151e6, 1000, 0),
+	}
+	expected := []scheduler.LoadSample{{Ledger: 1000, Operations: 10e3}, {Ledger: 2000, Operations: 25e3}, {Ledger: 3000, Operations: 45e3}}
+	if actual := listLoadSamples(samples); !slices.Equal(expected, actual) {
+		t.Errorf("load: expected %v, actual %v", expected, actual)
+	}
+}
