@@ -23,6 +23,9 @@ Preparation parses and hashes each transaction a second time, which is about a t
 the first seconds of the mirrors to the buckets. The result is a keyed 64-bit fingerprint of key, message and signature, kept with the input ledger. The exact rule ignores it. The lookups are not moved ahead: the answers for
 a million transactions would not fit in their cache.
 
+In the next run on 175 workers, which also had changes to the stores, 154 chunks prepared input, 56 checkpoints at the median. The workers computed for 53% and 65% of the first two intervals of 10 s, instead of 23% and 34%.
+They still waited for snapshots and lookups for 46% of the time from 20 to 40 s. Replay was 97.6% done after 72 s, and the sync ended after 100 s; in between, nearly every lease only waited for its uploads.
+
 ## Not splitting into a start that waits: built and dropped
 
 A lease reported that it waited for the stores. Emulated, with 175 workers at random speeds from 0.5 to 1, starts of 3 core-s, and 69 s without a wait. The last tenth of the chain waits.
@@ -75,5 +78,5 @@ had doubled. No factor was fitted to such runs.
 | A store builds a state's offers once | Chunks start at different ledgers, so they share only the deep buckets' scans, and equal lookups already share a reply |
 | Loading a market at its first use | At most 1.2 core-s for each of 335 starts, or 2 s of the sync (projected), against a round trip during execution for each market |
 | Loading the next chunk during the present one | Over half of a later start is CPU time of the same core, and the cut would have to be decided earlier |
-| A second, ready chunk during the first wait | It costs two more starts for each worker, while the stores are busiest |
+| A second, ready chunk during the first wait | It costs two more starts for each worker, while the stores are busiest. After preparation about 11 s of waiting remain for each worker, so this is the next thing to try |
 | Dividing a segment among workers | It changes the stored layout |
