@@ -166,10 +166,12 @@ func writeRefusal(writer http.ResponseWriter, request *http.Request, err error) 
 	}
 }
 
-// describeHistoryLag returns why history may continue above the watermark, or "". A repair alone is no such reason.
+// describeHistoryLag returns why history may continue above the watermark, or "".
+// A gap below the watermark is no such reason, since each search or read that needs its ledgers fails.
 func describeHistoryLag(reply protocol.WatermarkReply) string {
-	if reply.State == protocol.StateRepairing && (reply.Following || reply.Watermark.Ledger >= reply.Target) {
+	if reply.HasOnlyGap && (reply.Following || reply.Watermark.Ledger >= reply.Target) {
 		reply.State = protocol.StateSynced
+		reply.NotCurrent = ""
 	}
 	if reply.Watermark.Ledger == 0 {
 		return "no ledger is synced yet"

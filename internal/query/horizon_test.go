@@ -196,14 +196,20 @@ func TestHorizonSaysAbsentOnlyAtTheEndOfHistory(t *testing.T) {
 		"/accounts/" + account: 200, "/payments?cursor=" + payments[len(payments)-2].id: 200, "/ledgers?order=desc": 200,
 		"/payments?cursor=now": 200, "/fee_stats": 200, "/health": 200,
 	}
+	setRepairing := func(r *protocol.WatermarkReply) { // as the coordinator reports it
+		r.State, r.NotCurrent, r.HasOnlyGap = protocol.StateRepairing, "no connected store has ledgers 1..63", true
+	}
 	for _, test := range []struct {
 		name    string
 		change  func(*protocol.WatermarkReply)
 		isAtEnd bool
 	}{
 		{"synced", func(*protocol.WatermarkReply) {}, true},
-		{"repairing at the target", func(r *protocol.WatermarkReply) { r.State = protocol.StateRepairing }, true},
-		{"repairing below the target", func(r *protocol.WatermarkReply) { r.State, r.Target = protocol.StateRepairing, 255 }, false},
+		{"repairing at the target", setRepairing, true},
+		{"repairing below the target", func(r *protocol.WatermarkReply) { setRepairing(r); r.Target = 255 }, false},
+		{"repairing at the tip", func(r *protocol.WatermarkReply) { setRepairing(r); r.Following = true }, true},
+		{"repairing behind the tip", func(r *protocol.WatermarkReply) { setRepairing(r); r.Following, r.Target = true, 255 }, false},
+		{"repairing without the tip", func(r *protocol.WatermarkReply) { setRepairing(r); r.Following, r.HasOnlyGap = true, false }, false},
 		{"syncing", func(r *protocol.WatermarkReply) { r.State, r.Target = protocol.StateSyncing, 255 }, false},
 		{"halted", func(r *protocol.WatermarkReply) { r.State, r.Target = protocol.StateHalted, 255 }, false},
 		{"behind the tip", func(r *protocol.WatermarkReply) { r.Following, r.Target = true, 255 }, false},

@@ -135,6 +135,7 @@ func (r *Reader) getCondition(record *protocol.Record) (reply protocol.Watermark
 	reply.Following = len(record.Settings.NetworkURLs) > 0
 	if reply.Following {
 		reply.NotCurrent = "this store reaches no leading coordinator, so the node may be behind the network"
+		reply.HasOnlyGap = false
 	}
 	return reply
 }
