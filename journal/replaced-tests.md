@@ -109,3 +109,13 @@ A model that wrote none of these changes read each diff. "Planted" means that th
 | `TestMirrorScenarios` runs in replayable children | The same cases and checks. Each now has one order of events for each commit, where it had a new one in each run |
 | The request timeout of `TestHistoryRequestsStayWithinTheBudgetWhenLedgersExceedTheirEstimate` | Unchanged without the race detector, and four times as long with it. The test asserts the number of concurrent reads and status 200, not a time, so it is as strict |
 | The hang detector needs a blocked goroutine, and counts a runnable one outside the bubble | A lock that stops virtual time is still reported, and a loop after 40 s of CPU time. A run in which nothing is runnable or blocked on a lock would now wait without a report, but virtual time advances in that state unless a goroutine is in a system call, which was never reported |
+
+## Tests that format 3 changed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestLimitOnRetainedMetaFreesItAndKeepsTheBytes` | It sets blocks to 64 KiB | The same assertion for a narrower promise: a writer also holds its open block, which ends after 8 MiB, and `MaxRetainedMetaBytes` does not cover that |
+| The two tests of query memory for large ledgers | Their backends intercept `ReadExcerpt`, which history now calls | As strict: the budgets and limits are the same |
+| `TestBucketIsStoredUnlessItFollowsFromProvenMeta` | One ledger without changes now gives a patch | As strict: it still round-trips that case, and a second case still needs a stored bucket |
+| `TestProvenanceIsStoredAndReplaceable` | A copy keeps its version, from 2 on | Right: its blocks are unchanged, and a store must still convert it |
+| `TestBackupRestoresAnObjectThatAKilledRunHasAdded` | Its precondition compares the count of files just before the deletion | Stricter: the earlier count was of another state |
