@@ -26,12 +26,11 @@ import (
 
 // Prover proves the meta of consecutive ledgers. It is not safe for concurrent use.
 type Prover struct {
-	networkID  chain.Hash
-	directory  *bucketlist.Directory
-	state      state
-	parsed     ledgermeta.Ledger
-	changes    changeSet
-	warmedKeys [][]byte // the buffer of warmEntries
+	networkID chain.Hash
+	directory *bucketlist.Directory
+	state     state
+	parsed    ledgermeta.Ledger
+	changes   changeSet
 	// repairs is added to the hot archive batch of the next ledger.
 	repairs []bucketlist.Change
 	// refutedLiveHashes holds the hash of the live list in each state that the last call found not to match the header.
@@ -129,7 +128,6 @@ func (p *Prover) applyLedger(header *archive.Header) (state, error) {
 	if err := p.fetchEntries(header.Sequence); err != nil {
 		return state{}, err
 	}
-	p.warmEntries()
 	changes := &p.changes
 	changes.begin(header.Sequence, p.state.version)
 	if changes.live, changes.hotArchive = p.state.live, nil; p.state.hotArchive != nil {
@@ -150,21 +148,6 @@ func (p *Prover) applyLedger(header *archive.Header) (state, error) {
 	}
 	changes.hotChanges = append(changes.hotChanges, p.repairs...)
 	return p.sealWithSizeWindow(header, uint32(setting.StateArchivalSettings.LiveSorobanStateSizeWindowSamplePeriod))
-}
-
-// warmEntries brings the entries that p.parsed changes into the CPU's caches, so that the misses of their lookups overlap.
-func (p *Prover) warmEntries() {
-	_ = p.parsed.VisitChanges(func(changes *[]ledgermeta.Change) error { // It returns no error.
-		for _, change := range *changes {
-			if change.Type == xdr.LedgerEntryChangeTypeLedgerEntryState {
-				p.warmedKeys = append(p.warmedKeys, change.Key)
-			}
-		}
-		return nil
-	})
-	p.state.live.Warm(p.warmedKeys)
-	clear(p.warmedKeys)
-	p.warmedKeys = p.warmedKeys[:0]
 }
 
 // sealWithSizeWindow is sealLedger after the sample of the state size, if one is due.

@@ -3,6 +3,7 @@ package xdrcursor
 import (
 	"encoding/binary"
 	"math/rand"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -15,14 +16,14 @@ import (
 // Each random value that is measured without the SDK is also truncated at every word, and has every word replaced.
 func TestMeasuredTransactionsAgreeWithTheSDK(t *testing.T) {
 	for name, test := range map[string]struct {
-		newValue    func() goxdr.XdrType
+		shape       goxdr.XdrType
 		skip        func(words, int) int
 		readWithSDK func(*Cursor) []byte
 	}{
-		"envelope":         {func() goxdr.XdrType { return new(gxdr.TransactionEnvelope) }, words.skipEnvelope, ReadValue[xdr.TransactionEnvelopeView]},
-		"operation":        {func() goxdr.XdrType { return new(gxdr.Operation) }, words.skipOperation, ReadValue[xdr.OperationView]},
-		"result":           {func() goxdr.XdrType { return new(gxdr.TransactionResult) }, words.skipResult, ReadValue[xdr.TransactionResultView]},
-		"operation result": {func() goxdr.XdrType { return new(gxdr.OperationResult) }, words.skipOperationResult, ReadValue[xdr.OperationResultView]},
+		"envelope":         {new(gxdr.TransactionEnvelope), words.skipEnvelope, ReadValue[xdr.TransactionEnvelopeView]},
+		"operation":        {new(gxdr.Operation), words.skipOperation, ReadValue[xdr.OperationView]},
+		"result":           {new(gxdr.TransactionResult), words.skipResult, ReadValue[xdr.TransactionResultView]},
+		"operation result": {new(gxdr.OperationResult), words.skipOperationResult, ReadValue[xdr.OperationResultView]},
 	} {
 		compareSizes := func(data []byte) (isMeasured bool) {
 			actual := test.skip(data, 0)
@@ -40,7 +41,7 @@ func TestMeasuredTransactionsAgreeWithTheSDK(t *testing.T) {
 			if attemptCount > 100_000 {
 				t.Fatalf("%s: only %d values are measured without the SDK", name, measuredCount)
 			}
-			value := test.newValue()
+			value := reflect.New(reflect.TypeOf(test.shape).Elem()).Interface().(goxdr.XdrType)
 			generator.Next(value, randxdr.LedgerCloseMetaPresets)
 			data := gxdr.Dump(value)
 			if !compareSizes(data) {

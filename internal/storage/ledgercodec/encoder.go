@@ -375,7 +375,8 @@ func (e *encoder) writeValue(value *node) {
 		baseData, sizeCode = e.planner.getData(base), valueHasBase
 	default:
 		e.paddedBase = append(slices.Grow(e.paddedBase[:0], len(data)+chunkBytes), e.planner.getData(base)...)
-		baseData, sizeCode = append(e.paddedBase, make([]byte, len(data)-len(e.paddedBase))...), sizeCode|valueHasBase
+		e.paddedBase = append(e.paddedBase, make([]byte, len(data)-len(e.paddedBase))...)
+		baseData, sizeCode = e.paddedBase, sizeCode|valueHasBase
 	}
 	if value.isState {
 		sizeCode |= valueIsState
