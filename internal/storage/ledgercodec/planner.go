@@ -15,7 +15,7 @@ const (
 	// maxEntryDepth trades the bytes of restarting the chain of an entry's values against the records that a read visits.
 	maxEntryDepth = 12
 	// minBasedOperationBytes is the size below which a base for an operation or a result saves 0.5% of the bytes for 10% of the time.
-	minBasedOperationBytes = 160
+	minBasedOperationBytes = 128
 	// minSharedWords is the number of large words that a base must supply to be worth its distance.
 	// The base of a transaction needs only its source, because it also gives most of the sequence number.
 	minSharedWords, minSharedTransactionWords = 2*idWords + 1, idWords + 1
