@@ -133,7 +133,7 @@ func (p *patcher) addOperand(operation opcode, index, wordCount int, operand uin
 
 func (p *patcher) addContent(operation opcode, index, wordCount int) {
 	p.addOpcode(operation, index, wordCount)
-	p.pending = append(p.pending, argument(operation)<<opcodeShift|argument(p.patchEnd*wordBytes<<contentEndShift|index*wordBytes))
+	p.pending = append(p.pending, argument(operation)<<opcodeShift|argument(p.patchEnd*wordBytes)<<contentEndShift|argument(index*wordBytes))
 }
 
 // getWordOrZero returns 0 outside value.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -14,7 +15,7 @@ import (
 const (
 	// maxEntryDepth trades the bytes of restarting the chain of an entry's values against the records that a read visits.
 	maxEntryDepth = 12
-	// minBasedOperationBytes is the size below which a base for an operation or a result saves 0.5% of the bytes for 10% of the time.
+	// minBasedOperationBytes is the size below which a base for an operation or a result saves under 0.5% of the bytes for 10% of the time.
 	minBasedOperationBytes = 128
 	// minSharedWords is the number of large words that a base must supply to be worth its distance.
 	// The base of a transaction needs only its source, because it also gives most of the sequence number.
@@ -63,7 +64,8 @@ type planner struct {
 }
 
 func (p *planner) startLedger(meta []byte) {
-	p.meta, p.metas[p.ledgerCount] = meta, meta
+	p.meta = slices.Clip(meta) // compareWindow reads beyond a value.
+	p.metas[p.ledgerCount] = p.meta
 	p.ledgerCount++
 }
 
