@@ -73,6 +73,18 @@ Filters at the workers were rejected on paper: 2 bytes for each of 45M records a
 
 The replies were large because a worker asked for keys that its own levels had. Those are the busy ones, so most deep buckets sent a version, and none was read.
 
+## On 175 workers
+
+One run with these changes, and with others to the scheduler and the start of chunks, synced after 100.4 s. Replay ended after about 76 s, and the same store was slow again.
+
+- The bucket of 3.2 GB was loaded after 44 s, and its object took 53 s more to reach the slow store. That copy ran at about 50 MB/s even when both stores were idle. Each side did its steps in turn; they now overlap.
+- The slow store went on loading 1.5 GB for which it had lost the race. It now stops.
+- A bucket that a worker moved to the second store was raced by the first, which had it. The worker took that for a failure, and had a third store load it too. Only the first request for a bucket now allows a race.
+- Moving after 5 s of queue time for each gigabyte, instead of 10, was a wrong guess: a load from a peer took 7 to 12 s a gigabyte there.
+- Each load inflated on all cores, which four loads at once only took from lookups and clients. The process now inflates one piece for each core.
+
+Those five corrections were not measured on separate machines when this was written.
+
 ## Failures and wrong guesses
 
 - Served buckets first kept their temporary file names. The simulator's flipped-cache faults then found no file and did not fire, which only the scenarios with real processes report.
@@ -82,5 +94,5 @@ The replies were large because a worker asked for keys that its own levels had. 
 ## Not built
 
 - Encoding and copying an object while its bucket arrives. The copy still starts after the load.
-- Dividing a hot bucket's lookups by key range. Each store would need the whole bucket to check its hash, and workers already move to the second store under overload. They now do so after half the queue time.
+- Dividing a hot bucket's lookups by key range. Each store would need the whole bucket to check its hash, and workers already move to the second store under overload.
 - Hedging a piece that the slowest mirror serves. With the standard mirrors, one such piece stalled each fetch of 0.5 GB for 0.8 to 1.2 s, one to three times.

@@ -24,12 +24,11 @@ func (p peerBucket) GetLoadedBytes(ctx context.Context) (int64, error) {
 	return p.client.FetchBucketProgress(ctx, p.route.Address, p.hash)
 }
 
-// findRival returns the bucket at the peer that request names, which its sender asks after a failure, or nil.
+// findRival returns the bucket at the peer that request names, or nil if request allows no race.
 func (s *server) findRival(request *http.Request, hash chain.Hash) bucketcache.Rival {
 	parameters := request.URL.Query()
 	route := storeclient.BucketRoute{Address: parameters.Get(storeclient.PeerParameter)}
-	// A merge, whose inputs are unproven, asks only one store.
-	if route.Address == "" || parameters.Has(storeclient.UnprovenParameter) {
+	if route.Address == "" || !parameters.Has(storeclient.RaceParameter) {
 		return nil
 	}
 	// Without a CommitCheckpoint the peer does not merge, for which it might wait for inputs from this slow store.

@@ -5,8 +5,10 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
+	"ledgersync/internal/platform/fanout"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/segmentstore"
@@ -75,10 +77,22 @@ func (s *server) compressObject(response http.ResponseWriter, request *http.Requ
 				return nil
 			}
 			return segments.CreateObject(id, 0, func(file io.Writer) error {
-				return s.runScheduled(priorityObject, io.MultiWriter(relay, file), func(output io.Writer) error { return encodeBucket(output, bucket) })
+				return s.writeObject(bucket, relay, file)
 			})
 		})
 	})
+}
+
+// writeObject encodes bucket while earlier blocks are written to each of outputs, so that the slowest step sets the time, not their sum.
+func (s *server) writeObject(bucket io.WriterTo, outputs ...io.Writer) error {
+	var encoder sync.WaitGroup
+	defer encoder.Wait()
+	encoded, pipe := io.Pipe()
+	defer encoded.Close()
+	encoder.Go(func() {
+		pipe.CloseWithError(s.runScheduled(priorityObject, pipe, func(output io.Writer) error { return encodeBucket(output, bucket) }))
+	})
+	return fanout.CopyTo(encoded, outputs...)
 }
 
 // relayWriter never fails, so that the loss of its receiver does not end a compression.
@@ -96,10 +110,7 @@ func (w *relayWriter) Write(data []byte) (int, error) {
 
 func (s *server) copyProducedObject(segments *segmentstore.Store, address string, id segment.ObjectID) error {
 	return s.client.FetchProducedObject(s.ctx, address, id.String(), func(content io.Reader, sizeBytes int64) error {
-		return segments.CreateObject(id, sizeBytes, func(file io.Writer) error {
-			_, err := transport.CopyBulk(file, content)
-			return err
-		})
+		return segments.CreateObject(id, sizeBytes, func(file io.Writer) error { return fanout.CopyTo(content, file) })
 	})
 }
 

@@ -22,7 +22,7 @@ import (
 
 // loadTimePerByte is what a store takes to load a bucket from a peer. A worker leaves a store once its queries
 // have waited that long for a core there, so a burst causes no load and a lasting overload costs at most twice the optimum.
-const loadTimePerByte = 5 * time.Nanosecond
+const loadTimePerByte = 10 * time.Nanosecond
 
 // remoteBucket is a deep bucket that the stores hold for a replayer. It implements chain.RemoteBucket.
 //
@@ -172,6 +172,7 @@ func (b *remoteBucket) queryStore(l *lease, route storeclient.BucketRoute, query
 		}()
 	}
 	route.CommitCheckpoint = b.getCommitCheckpoint()
+	route.AllowsRace = isByRank
 	return l.worker.storeClient.QueryBucket(ctx, route, b.id.Hash, query)
 }
 

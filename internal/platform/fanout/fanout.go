@@ -59,6 +59,18 @@ func Copy(source io.Reader, consumers ...func(block []byte) error) error {
 	return nil
 }
 
+// CopyTo is Copy to writers.
+func CopyTo(source io.Reader, outputs ...io.Writer) error {
+	consumers := make([]func([]byte) error, len(outputs))
+	for index, output := range outputs {
+		consumers[index] = func(block []byte) error {
+			_, err := output.Write(block)
+			return err
+		}
+	}
+	return Copy(source, consumers...)
+}
+
 // consumeBlocks drains queue, also after a failure.
 func consumeBlocks(queue <-chan *block, consume func([]byte) error, failure *atomic.Pointer[error]) {
 	for next := range queue {

@@ -15,13 +15,7 @@ func TestEveryConsumerReceivesTheWholeStream(t *testing.T) {
 		expected := make([]byte, sizeBytes)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
 		var outputs [2]bytes.Buffer
-		newConsumer := func(output *bytes.Buffer) func([]byte) error {
-			return func(block []byte) error {
-				_, err := output.Write(block)
-				return err
-			}
-		}
-		err := Copy(iotest.HalfReader(bytes.NewReader(expected)), newConsumer(&outputs[0]), newConsumer(&outputs[1]))
+		err := CopyTo(iotest.HalfReader(bytes.NewReader(expected)), &outputs[0], &outputs[1])
 		if err != nil || !bytes.Equal(outputs[0].Bytes(), expected) || !bytes.Equal(outputs[1].Bytes(), expected) {
 			t.Errorf("expected %d equal bytes, actual %d and %d, error %v", sizeBytes, outputs[0].Len(), outputs[1].Len(), err)
 		}

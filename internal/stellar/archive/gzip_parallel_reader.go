@@ -41,7 +41,12 @@ type deflatePiece struct {
 
 var deflatePiecePool = sync.Pool{New: func() any { return new(deflatePiece) }}
 
+// inflateSlots bounds the pieces that the process inflates at once. More would only take the cores from other work.
+var inflateSlots = make(chan struct{}, machine.GetCoreCount())
+
 func (p *deflatePiece) inflate() {
+	inflateSlots <- struct{}{}
+	defer func() { <-inflateSlots }()
 	var end flate.InflateCheckpoint
 	inflater := flate.NewReaderOpts(bytes.NewReader(p.compressed), flate.WithEobCallback(func(checkpoint flate.InflateCheckpoint) { end = checkpoint }))
 	p.content.Reset()

@@ -57,6 +57,15 @@ type Options struct {
 	ReportDamage func(error)
 }
 
+// demand is when a caller needs a load to continue.
+type demand int
+
+const (
+	demandWhileWaiting demand = iota
+	demandUntilRivalLoads
+	demandAlways
+)
+
 // entry is a bucket that is cached or being fetched. Cache.mutex guards its fields that are not atomic.
 type entry struct {
 	waiterCount atomic.Int32
@@ -70,8 +79,8 @@ type entry struct {
 	cancel context.CancelFunc
 	// loadedBytes is the content that the fetch has delivered. localTime is the time between the reads of its sources, in nanoseconds.
 	loadedBytes, localTime atomic.Int64
-	// isTentative is true while only LoadTentatively has asked for the bucket.
-	isTentative bool
+	// demand is the highest with which the bucket has been asked for.
+	demand      demand
 	rivalLoaded chan struct{} // nil until a caller names a Rival, and closed if that has the bucket first
 }
 
@@ -89,6 +98,8 @@ type Cache struct {
 	mutex     sync.Mutex
 	entries   map[chain.Hash]*entry
 	sizeBytes int64 // of the complete entries
+	// lostRaceTimes holds when a rival has loaded each bucket. For useTimeout, callers that can ask the rival start no load.
+	lostRaceTimes map[chain.Hash]time.Time
 }
 
 // New returns an empty cache. It does not touch the disk.
@@ -96,7 +107,7 @@ func New(options Options) *Cache {
 	if options.StallTimeout == 0 {
 		options.StallTimeout = defaultStallTimeout
 	}
-	c := &Cache{options: options, entries: map[chain.Hash]*entry{}}
+	c := &Cache{options: options, entries: map[chain.Hash]*entry{}, lostRaceTimes: map[chain.Hash]time.Time{}}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(cmp.Or(options.Context, context.Background())))
 	c.removeLeftovers = sync.OnceFunc(func() { _ = os.RemoveAll(options.Directory) }) // A file that stays is never read.
 	return c
@@ -142,8 +153,12 @@ func (c *Cache) Use(ctx context.Context, hash chain.Hash, fetch bucketlist.Fetch
 func (c *Cache) UseOrRace(
 	ctx context.Context, hash chain.Hash, fetch bucketlist.FetchFunc, rival Rival, use func(*bucketlist.ServedBucket) error,
 ) error {
+	needed := demandAlways
+	if rival != nil {
+		needed = demandUntilRivalLoads
+	}
 	for {
-		cached, err := c.findOrFetch(hash, fetch, false)
+		cached, err := c.findOrFetch(hash, fetch, needed)
 		if err != nil {
 			return err
 		}
@@ -197,7 +212,7 @@ func (c *Cache) useEntry(cached *entry, use func(*bucketlist.ServedBucket) error
 	return true, err
 }
 
-func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc, isTentative bool) (*entry, error) {
+func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc, needed demand) (*entry, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := c.entries[hash]
@@ -206,14 +221,16 @@ func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc, isTenta
 		return nil, c.ctx.Err()
 	case fetch == nil && (cached == nil || cached.bucket == nil):
 		return nil, ErrNotCached
+	case cached == nil && needed == demandUntilRivalLoads && time.Since(c.lostRaceTimes[hash]) < useTimeout:
+		return nil, ErrRivalLoaded
 	case cached == nil:
-		cached = &entry{done: make(chan struct{}), isTentative: true}
+		cached = &entry{done: make(chan struct{})}
 		cached.ctx, cached.cancel = context.WithCancel(context.WithValue(c.ctx, entryKey{}, cached))
 		c.entries[hash] = cached
 		c.fetches.Go(func() { c.fillEntry(cached, hash, fetch) })
 	}
 	cached.usedAt = time.Now()
-	cached.isTentative = cached.isTentative && isTentative
+	cached.demand = max(cached.demand, needed)
 	return cached, nil
 }
 
@@ -227,8 +244,8 @@ func (c *Cache) fillEntry(added *entry, hash chain.Hash, fetch bucketlist.FetchF
 	defer c.mutex.Unlock()
 	defer close(added.done)
 	added.cancel()
-	if c.entries[hash] != added { // LoadTentatively has abandoned it.
-		if added.err = cmp.Or(err, context.Canceled); err == nil {
+	if c.entries[hash] != added { // It was abandoned, and only a caller that accepts this error can be waiting.
+		if added.err = ErrRivalLoaded; err == nil {
 			bucket.Release()
 		}
 		return

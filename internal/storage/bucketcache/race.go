@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 	minRivalSpeedup = 2
 )
 
-// ErrRivalLoaded tells a caller of UseOrRace to ask the rival, which has the bucket while this cache is still loading it.
+// ErrRivalLoaded tells a caller of UseOrRace to ask the rival, which has loaded the bucket before this cache.
 var ErrRivalLoaded = errors.New("another store has loaded the bucket first")
 
 // Rival is the same bucket in the cache of another store.
@@ -72,18 +73,28 @@ func (c *Cache) GetLoadedBytes(hash chain.Hash) int64 {
 
 // LoadTentatively returns nil once a bucket is cached. A fetch that it starts ends with ctx, unless Use has been called for the bucket.
 func (c *Cache) LoadTentatively(ctx context.Context, hash chain.Hash, fetch bucketlist.FetchFunc) error {
-	cached, err := c.findOrFetch(hash, fetch, true)
+	cached, err := c.findOrFetch(hash, fetch, demandWhileWaiting)
 	if err != nil {
 		return err
 	}
 	err = cached.waitForLoad(ctx, nil)
+	c.abandonLoad(cached, hash, demandWhileWaiting)
+	return err
+}
+
+// abandonLoad ends the load of loading, unless a caller has asked for it with a higher demand than ended.
+func (c *Cache) abandonLoad(loading *entry, hash chain.Hash, ended demand) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if cached.isTentative && cached.bucket == nil && c.entries[hash] == cached {
-		delete(c.entries, hash)
-		cached.cancel()
+	if loading.demand > ended || loading.bucket != nil || c.entries[hash] != loading {
+		return
 	}
-	return err
+	delete(c.entries, hash)
+	loading.cancel()
+	if ended == demandUntilRivalLoads {
+		maps.DeleteFunc(c.lostRaceTimes, func(_ chain.Hash, lostAt time.Time) bool { return time.Since(lostAt) >= useTimeout })
+		c.lostRaceTimes[hash] = time.Now()
+	}
 }
 
 // startRace watches the load of loading until it ends, unless that has been started. It returns loading.rivalLoaded.
@@ -96,6 +107,7 @@ func (c *Cache) startRace(loading *entry, hash chain.Hash, rival Rival) <-chan s
 		c.fetches.Go(func() {
 			if loading.watchLoad(rival) {
 				slog.Info("another store has loaded a bucket first", "hash", hash, "local_bytes", loading.loadedBytes.Load())
+				c.abandonLoad(loading, hash, demandUntilRivalLoads)
 				close(loaded)
 			}
 		})

@@ -76,6 +76,10 @@ func TestSlowLoadIsRacedOnlyIfAnotherMachineHelps(t *testing.T) {
 				if !errors.Is(err, test.expectedError) || time.Since(startTime) > test.maxDuration {
 					t.Fatalf("expected %v within %v, actual %v after %v", test.expectedError, test.maxDuration, err, time.Since(startTime))
 				}
+				err = local.UseOrRace(t.Context(), hash, fetch, rival, func(*bucketlist.ServedBucket) error { return nil })
+				if !errors.Is(err, test.expectedError) || local.fetchCount.Load() != 1 || local.Contains(hash) != (err == nil) {
+					t.Fatalf("expected the same result without another fetch, and no load after a lost race; actual %v", err)
+				}
 				local.requireResult(hash, fetch, nil)
 				synctest.Wait()
 				if other.fetchCount.Load() > test.maxRivalFetchCount || other.Contains(hash) != (err != nil) {
@@ -97,6 +101,19 @@ func TestTentativeLoadContinuesOnceItIsNeeded(t *testing.T) {
 		synctest.Wait()
 		if f.requireResult(hash, fetch, nil); f.fetchCount.Load() != 1 {
 			t.Fatalf("expected 1 fetch, actual %d", f.fetchCount.Load())
+		}
+	})
+}
+
+func TestLostLoadContinuesForACallerWithoutARival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local, other := newFixture(t, 1<<20), newFixture(t, 1<<20)
+		hash, fetch := local.addBucket(), local.newSlowFetch(0, 700*time.Millisecond)
+		rival, result := cacheRival{other, other.addBucket(), 0}, make(chan error, 1)
+		go func() { result <- local.UseOrRace(t.Context(), hash, fetch, rival, nil) }()
+		local.requireResult(hash, fetch, nil)
+		if err := <-result; !errors.Is(err, bucketcache.ErrRivalLoaded) || local.fetchCount.Load() != 1 {
+			t.Fatalf("expected ErrRivalLoaded and 1 fetch, actual %v and %d", err, local.fetchCount.Load())
 		}
 	})
 }

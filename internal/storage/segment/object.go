@@ -174,10 +174,7 @@ func ReadConcurrently(source io.Reader, consume func(io.Reader) error) error {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		pipe.CloseWithError(fanout.Copy(source, func(block []byte) error {
-			_, err := pipe.Write(block)
-			return err
-		}))
+		pipe.CloseWithError(fanout.CopyTo(source, pipe))
 	}()
 	err := consume(input)
 	_ = input.Close() // never fails

@@ -34,6 +34,8 @@ const (
 	CommitParameter = "commit"
 	// UnprovenParameter is present for BucketRoute.IsUnproven.
 	UnprovenParameter = "unproven"
+	// RaceParameter is present for BucketRoute.AllowsRace.
+	RaceParameter = "race"
 	// CheckpointParameter, in a GET, names the checkpoint of a segment of that store which has the bucket.
 	CheckpointParameter = "checkpoint"
 
@@ -103,6 +105,8 @@ type BucketRoute struct {
 	CommitCheckpoint chain.Sequence
 	// IsUnproven means that the hash may name no bucket, so that no mirror is blamed for lacking it.
 	IsUnproven bool
+	// AllowsRace means that the sender asks PeerAddress next, so that a query may fail once the peer has loaded the bucket first.
+	AllowsRace bool
 }
 
 // ListBucketRoutes returns the stores to ask, in order, for a bucket with a key for protocol.RankStores.
@@ -123,6 +127,9 @@ func (r BucketRoute) encodeParameters() string {
 	parameters := url.Values{PeerParameter: {r.PeerAddress}, CommitParameter: {fmt.Sprint(uint32(r.CommitCheckpoint))}}
 	if r.IsUnproven {
 		parameters.Set(UnprovenParameter, "true")
+	}
+	if r.AllowsRace {
+		parameters.Set(RaceParameter, "true")
 	}
 	return parameters.Encode()
 }
