@@ -76,6 +76,8 @@ The replies were large because a worker asked for keys that its own levels had. 
 ## On 175 workers
 
 One run with these changes, and with others to the scheduler and the start of chunks, synced after 100.4 s. Replay ended after about 76 s, and the same store was slow again.
+Workers sent 6.1 GB of lookups and received 14.4 GB, and 8 lookups were misses, against none before. Keys that share a tag with a local key can cause those.
+Writing buckets to the page cache was 10% of the stores' CPU time in the first 30 s. Workers still waited for lookups for 13 to 31% of seconds 20 to 40; that cause was not found.
 
 - The bucket of 3.2 GB was loaded after 44 s, and its object took 53 s more to reach the slow store. That copy ran at about 50 MB/s even when both stores were idle. Each side did its steps in turn; they now overlap.
 - The slow store went on loading 1.5 GB for which it had lost the race. It now stops.
