@@ -131,6 +131,8 @@ func (d *Deriver) openWithinBound(ctx context.Context, bucket segment.BucketInfo
 			contentBytes = d.maxSerialBucketBytes + 1
 		case err == nil || ctx.Err() != nil || access == AccessRandom:
 			return file, 0, err
+		case errors.Is(err, archive.ErrHashMismatch): // A stream would send the wrong content before it fails.
+			return File{}, 0, err
 		default: // A stream needs no disk.
 			if contentBytes, err = d.measureBucket(ctx, bucket); err != nil {
 				return File{}, 0, err

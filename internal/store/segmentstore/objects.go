@@ -190,10 +190,16 @@ func (s *Store) WriteObject(id segment.ObjectID, offset int64, output io.Writer,
 	})
 }
 
-// HoldsObject rereads an object and reports whether all its pages are intact.
+// HoldsObject rereads an object and reports whether all its pages are intact. If its segment is quarantined, the bucket
+// must have its hash too: an object of another hash may be the damage, and the new copy of the segment must not keep it.
 func (s *Store) HoldsObject(id segment.ObjectID) bool {
 	s.keepObject(id)
-	return s.readObject(id, func(object, _ *io.SectionReader) error { return segment.CopyObjectPages(io.Discard, object, id, 0) }) == nil
+	return s.readObject(id, func(object, _ *io.SectionReader) error {
+		if s.isQuarantined(id.Checkpoint) {
+			return segment.CheckObject(id, object)
+		}
+		return segment.CopyObjectPages(io.Discard, object, id, 0)
+	}) == nil
 }
 
 // adoptObjects adds the objects whose files have appeared since Open, unless the store

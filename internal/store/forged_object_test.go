@@ -1,0 +1,50 @@
+package store_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/store/reader"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestObjectOfAnotherHashIsNotServedAndIsReplaced(t *testing.T) {
+	runInBubble(t, testObjectOfAnotherHashIsNotServedAndIsReplaced)
+}
+
+// Stores check only the page checksums of an upload, which hold if the content was damaged before it was encoded.
+func testObjectOfAnotherHashIsNotServedAndIsReplaced(t *testing.T) {
+	source, ledgers := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}), segmentSize.Range(0)
+	file, objects := source.WriteSegmentWithObjects(t, ledgers)
+	c := newCluster(t)
+	stores := c.startStores(2)
+	c.watermark.Store(63)
+	for id, object := range objects {
+		var forged bytes.Buffer
+		requireNoError(t, segment.WriteObject(&forged, id, func(output io.Writer) error {
+			return segment.EncodeFile(output, bytes.NewReader(archive.AppendRecord(nil, []byte("abcd"))))
+		}))
+		for index, content := range [][]byte{forged.Bytes(), object} {
+			input := bytes.NewReader(content)
+			requireNoError(t, c.client.UploadObject(t.Context(), stores[index].Address, id.String(), input, input.Size(), nil))
+			requireNoError(t, stores[index].upload(file))
+		}
+		name := archive.File{Category: archive.CategoryBucket, Bucket: id.Hash}
+		if _, err := stores[0].reader.OpenArchiveFile(t.Context(), name, reader.AccessSequential); err == nil {
+			t.Error("expected an error before the first byte of the bucket, actual a file")
+		}
+	}
+	stores[0].reader.CheckSegments(t.Context(), ledgers)
+	stores[0].waitForDiskProblem("hash mismatch")
+	stores[0].waitForSegments()
+	stores[0].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: ledgers, Sources: []protocol.Member{stores[1].Member}}}})
+	stores[0].waitForSegments(ledgers)
+	result := stores[0].reader.CheckSegments(t.Context(), ledgers)
+	if len(result.Segments) != 2 || result.Segments[0].Damage+result.Segments[1].Damage != "" {
+		t.Fatalf("expected two intact copies, actual %+v", result)
+	}
+}
