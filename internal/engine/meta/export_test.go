@@ -1,6 +1,9 @@
 package meta
 
-import "ledgersync/internal/stellar/chain"
+import (
+	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/chain"
+)
 
 // ProveTrusted is Prove for the copy of a trusted source.
 func (p *Prover) ProveTrusted(ledger *chain.Ledger) error { return p.proveLedger(ledger, true) }
@@ -18,3 +21,6 @@ func (p *Prover) Clone() *Prover {
 func CheckEvictedKeys(version uint32, keys [][]byte) error {
 	return (&changeSet{version: version}).checkEvictedKeys(keys)
 }
+
+// GetProver returns the prover of opened, a session that closes its ledgers from meta.
+func GetProver(opened engine.Session) *Prover { return &opened.(*session).prover }
