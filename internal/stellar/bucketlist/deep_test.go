@@ -182,8 +182,12 @@ func TestShallowListEqualsWholeList(t *testing.T) {
 				deepest := getLastSpill(test.last, int(math.Log2(float64(test.last))-1)/2) - 1
 				for index, start := range []chain.Sequence{first, first + interval - chain.CheckpointLedgers, (first + chain.Sequence(random.Uint32N(uint32(test.last-first)))).Checkpoint(), max(deepest, first)} {
 					options := DeepOptions{FirstLevel: firstLevel, MaxCacheBytes: []int{1 << 20, 1024}[index%2], MaxOverlayBytes: []int{math.MaxInt, 0, 2000, 500}[index]}
-					options.SkipsResidents = index == 2
-					h.compareSession(t, random, start, min(start+[]chain.Sequence{40, 9, 9, 5}[index]*interval, test.last), options, &counts)
+					last := min(start+[]chain.Sequence{40, 9, 9, 5}[index]*interval, test.last)
+					h.compareSession(t, random, start, last, options, &counts)
+					if index == 2 {
+						options.SkipsResidents = true
+						h.compareSession(t, random, start, last, options, &counts)
+					}
 				}
 			}
 			if t.Logf("%+v", counts); min(counts.remoteBuckets, counts.overlays, counts.rebases, counts.rotations) == 0 || test.minInterval <= 500 && counts.bucketsWithShadows == 0 {
