@@ -89,12 +89,19 @@ func (a *answer) addKeyRecord(target key, index uint32, blocks blockRange) {
 	})
 }
 
+// fitsInRecord is false for a key that no bucket can have. False meta may name one that no store would accept in a query.
+func fitsInRecord(ledgerKey string) bool { return len(ledgerKey) <= archive.MaxRecordBytes }
+
 // queryKeys returns the newest record of each of keys, which are well-formed, among parts.
 func queryKeys(parts RemoteParts, keys []string, isMiss bool) ([]locatedRecord, error) {
 	found := make([]locatedRecord, len(keys))
 	for start, end := 0, 0; start < len(keys); start = end {
+		if !fitsInRecord(keys[start]) {
+			end++
+			continue
+		}
 		query := binary.LittleEndian.AppendUint64(nil, keyQuery)
-		for ; end < len(keys) && len(query) < maxKeyQueryBytes; end++ {
+		for ; end < len(keys) && len(query) < maxKeyQueryBytes && fitsInRecord(keys[end]); end++ {
 			query = append(binary.LittleEndian.AppendUint32(query, uint32(len(keys[end]))), keys[end]...)
 		}
 		answers, err := parts.Query(query, isMiss)
