@@ -245,8 +245,8 @@ func TestShallowSession(t *testing.T) {
 			modifyMeta(t, ledger, func(decoded *xdr.LedgerCloseMeta) { decoded.V1.TotalByteSizeOfLiveSorobanState = 0 })
 		})
 	})
-	for name, ledgers := range map[string]chain.Range{"to protocol 23": {First: 2688, Last: 2943}, "to protocol 24": {First: 3968, Last: 4223}} {
-		t.Run("judges forgeries as a whole snapshot does across the upgrade "+name, func(t *testing.T) {
+	for name, ledgers := range map[string]chain.Range{"23": {First: 2688, Last: 2943}, "24": {First: 3968, Last: 4223}} {
+		t.Run("judges forgeries as a whole snapshot does across the upgrade to protocol "+name, func(t *testing.T) {
 			t.Parallel()
 			f.requireEqualVerdicts(t, ledgers)
 		})
