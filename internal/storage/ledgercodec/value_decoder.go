@@ -294,8 +294,10 @@ func (d *valueDecoder) findKnownValue(offset int) (value []byte, depth int) {
 	return value[cell.start:][:cell.sizeDepth>>4], int(cell.sizeDepth & maxDepth)
 }
 
+// getMemoCell gives neighboring records neighboring cells, so that those of recent values are in the CPU's cache.
 func (d *valueDecoder) getMemoCell(offset int) *memoCell {
-	return &d.memo[uint32(offset)*0x9e3779b1>>(32-memoBits)]
+	const heapBytesPerCell = 8
+	return &d.memo[uint(offset)/heapBytesPerCell%(1<<memoBits)]
 }
 
 // writeValueAt appends the value whose record is at offset, and returns the position after that.
