@@ -65,7 +65,7 @@ The chain `mainnet.json` cut to 2M transactions was not tuned on. Its node takes
 Encoding takes 7 to 9 µs a transaction against MinLZ's 3, and 23% of a sync. Decoding takes 3.5 for a lone ledger and 2.3 in a scan, against 1.2.
 The profile is flat: 15 values and about 60 patches a transaction, each with a mispredicted branch or a cache miss.
 
-One pass from the engine was not built. In a sync's profile, the encoder's own parsing is 1.7% and its hashing 1.1%, the second hash of the set is under 1%, and the whole index is 7%.
+One pass from the engine came [later](one-pass.md), with a faster encoder. In a sync's profile, the encoder's own parsing is 1.7% and its hashing 1.1%, the second hash of the set is under 1%, and the whole index is 7%.
 Even without all of them a sync would take more than the release's. What did go is the check's second decoding of every ledger for the derived buckets, and the queries' hashing to locate transactions.
 
 ## What helped
