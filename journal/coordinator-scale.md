@@ -58,3 +58,53 @@ Raft's heartbeat went from 50 to 100 ms with the same election timeout, and the 
 |---|---|---|---|
 | Before | 0.33 | 0.48 | 0.47 |
 | After | 0.18 | 0.19 | 0.18 |
+
+## A sync on 48 stores
+
+A sync of 1M transactions with 48 store processes, 3 coordinators and 4 workers took 29 to 48 s and over 140 store core-seconds, against 14 s and 50 for ad0d03ff.
+Those runs were at different loads of the machine, and included 25 s after the sync. Alternated on 11 shared cores, and counted until `synced` (measured):
+
+| Version | Seconds; store core-seconds, at a load average near 100 | At 320 to 430, two runs |
+|---|---|---|
+| ad0d03ff | 28.4; 74 | 31.2; 75 and 32.2; 76 |
+| Before | 26.4; 90 | 45.0; 124 and 37.8; 130 |
+| After | 28.7; 63 (load 280) | 31.1; 61 and 31.8; 67 |
+
+The profile had two causes, which were removed together with the changes of the next section, and not measured apart.
+
+- `FetchMarks` called every other store once a second while the store had any unmarked segment, which during a sync is always: 2,256 calls a second. It now skips segments above the leader's watermark.
+- Every member decodes and syncs the record twice for each advance of the watermark. History is now settled at most every 20 ms times the stores, and at least once a second. Ledgers near the target do not wait.
+
+Of the other suspects, neither the receipts nor the replica groups showed in the stores' profile. Sending differences of the record was not built: it saves the decoding and not the sync.
+An idle store used 0.02 to 0.03 cores, against 0.02 for ad0d03ff, and 42% of that is the runtime waking threads for heartbeats. The 0.4 cores of a store on a cluster under queries were not reproduced.
+
+## 2,000 workers, 128 stores and 66M ledgers
+
+A review measured a failover of 5.9 s, a rebuild of 36 s, and 38 s for the watermark's last jump, during which status was refused. The work grew as stores times segments:
+
+| Cause | Change |
+|---|---|
+| Every store received every receipt: 33M encodings | Six stores do, spread over the zones. If all of them and the coordinators lose their disks, the inventories have the receipts |
+| Each inventory and each change of a store scanned all segments | A bitmap of each store's ranges |
+| A leader without receipts received all digests from every store, 4 GB | It asks six, and any store with a longer list |
+| Digests were encoded byte by byte through reflection | One byte string |
+| The checksum of a million digests for each connecting store, 0.4 s under the mutex | Only the difference from the last store |
+| Each store that reached a new leader caused a plan of the groups, a scan of the segments and a message to every worker | The list is sent once the leader works |
+| The last jump was one step of 1.9 s | 32,768 ranges a step |
+
+The planner of the groups did not show in any profile. Applying a new plan scans the segments, 0.1 to 0.15 s for each change of the writable stores.
+
+Single runs, on 11 cores that many other jobs shared, with a profiler attached (emulated peers, measured):
+
+| Workers; stores | Load average | Failover midway; when synced; idle | Last jump | Longest gap in status | Rebuild |
+|---|---|---|---|---|---|
+| 512; 48 | 150 to 260 | 1.8; 3.8; 2.9 s | 5.1 s | 1.2 s | 4.8 s |
+| 100; 128 | 270 to 370 | 2.8; 3.8; 4.0 s | 19.7 s | 8.3 s | 7.8 s |
+| 2,000; 128 | 260 to 800 | 4.1; 7.0; 8.6 s | 87 s | 53 s | 57 s |
+
+These do not show the goals of 3 s met. One process simulates all peers, and holds the voters. With 2,000 workers it lacked CPU time (2.6 cores in an earlier run), so sessions timed out and leaders resigned.
+With 48 stores, the leader's CPU time under its mutex was about 1.7 s for an idle failover, 2.3 s for one right after the jump, and 2.4 s for the jump, in about eight steps.
+
+Every store still receives every digest from the leader: 33 MB each, so 1.6 GB for 48 stores and 4.2 GB for 128. At 10 Gbit/s that is 1.3 and 3.4 s of the last jump (projected).
+Serving the stores one after another would reach the median sooner, but the others would then fetch from all their peers at once. Letting the stores relay the digests would
+remove the term, and needs a read of single digests from a peer meanwhile. Neither was built.
