@@ -24,13 +24,13 @@ Options for the first: probing every slow peer all the time would keep all pairs
 | Queries return within 5 s | Real processes, 12 stores, 200 queries a second: 5 frozen zones in turn and a killed one, and the same with partitions | At most 3.2 s |
 | No needed copy is deleted | 3,000 random histories of the planner. 40 simulated runs in which drains, failovers and the fault of a store meet the moves after a zone's return | Held. No acting leader was ever `repairing` |
 | No 503 in ordinary use | One store on two cores, five kinds of request | None with 60 clients. With 200, over half of the long history pages and statements were refused, as the manual says, and no other kind |
-| Covers, balances around a gap, and shards during a change of the key rules | Read only | No defect seen |
+| The same replies through an upgrade and joins | Real processes, once: 10 stores of ad0d03ff with 110,000 ledgers were upgraded and given zones, and two stores joined | All 4,138 replies for hashes, balances and history pages had the release's content. None was a 503 |
+| Covers, and balances around a gap | Read only | No defect seen |
 
 The campaign had no cluster with shards, and its clients searched an account's history in one ledger only. With the kind `shards` and longer pages, a planted loss of half of a shard's account entries failed 4 of 4 runs.
 
 ## Not covered
 
-- A store that joins a node with shards. Scenarios cannot add one, so only removals changed the slices.
-- An upgrade from a release with 10 or more stores.
+- Scenarios cannot add a store, so in the campaign only removals change the slices.
 - Status does not name a damaged shard. The store logs it and copies it again.
 - A zone that fails within about a second of another's return may still have a majority of the voters. Status says so meanwhile.
