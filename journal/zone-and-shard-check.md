@@ -13,6 +13,9 @@ A model that wrote none of these redesigns listed their promises, read the code,
 
 The third case was outside the manual's promise, and still is if the store is absent or takes longer. A forgotten coordinator gets no such wait, since no State lists it.
 
+The first fix was incomplete, and its test failed once in 150 runs. If a link ended just after its delayed messages, their round trip came back into effect with the peer's next hello, and was not measured again.
+With the connections reset at that moment, 33 of about 450 recoveries took over a second, and none of about 480 once a reappearance also starts the measurement.
+
 Options for the first: probing every slow peer all the time would keep all pairs of members connected on slow links. Raising the timeout only after a second sample would delay the adaptation by a round trip, of up to 4 s.
 
 ## Tried without a finding

@@ -125,7 +125,7 @@ func (m *machine) receiveThrough(relay *peer, sender Process, received *message)
 	}
 	// A message that another link has overtaken measures nothing.
 	if received.Recipient == m.self.ProcessID && received.Header.SendTime == p.header.SendTime {
-		p.recordRoundTrip(now, now.Sub(m.startTime)-received.Header.EchoTime, wasLive)
+		p.recordRoundTrip(now, now.Sub(m.startTime)-received.Header.EchoTime)
 	}
 	if received.Cause != "" {
 		m.toldCause = received.Cause

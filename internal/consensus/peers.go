@@ -16,7 +16,7 @@ type peer struct {
 	header    header
 	heardTime time.Time
 	roundTrip time.Duration
-	// riseTime is when roundTrip was first measured after a silence, or last doubled.
+	// riseTime is when roundTrip last doubled, or came into effect again after a silence.
 	riseTime time.Time
 	// replyTime is when it last answered a raft message.
 	replyTime time.Time
@@ -35,8 +35,8 @@ func (p *peer) getTimeout() time.Duration {
 	return min(max(FailureTimeout, roundTripFactor*p.roundTrip), maxFailureTimeout)
 }
 
-func (p *peer) recordRoundTrip(now time.Time, sample time.Duration, wasLive bool) {
-	if !wasLive || sample > 2*p.roundTrip {
+func (p *peer) recordRoundTrip(now time.Time, sample time.Duration) {
+	if sample > 2*p.roundTrip {
 		p.riseTime = now
 	}
 	p.roundTrip = sample
@@ -63,6 +63,9 @@ func (t peerTable) recordHeader(now time.Time, sender Process, received header) 
 	if p == nil {
 		p = &peer{Process: sender}
 		t[sender.ProcessID] = p
+	}
+	if !p.isLive(now) {
+		p.riseTime = now
 	}
 	if received.SendTime >= p.header.SendTime {
 		p.header = received

@@ -139,3 +139,20 @@ func TestColdStartHearsARunningStoreThatOldDisksHaveForgotten(t *testing.T) {
 		})
 	}
 }
+
+// A link may end just after its delayed messages, so that their round trip is the last one of that peer.
+func TestRoundTripOfAPeerThatReappearsIsMeasuredAgain(t *testing.T) {
+	start := time.Now()
+	m := newMachine(Options{Role: RoleStore, Name: "s0", Address: "s0:1"}, start)
+	sender := Process{memberKey: memberKey{RoleStore, "s1"}, Address: "s1:1", ProcessID: 1}
+	m.receive(start.Add(4*time.Second), sender, &message{Kind: kindAnswer, Recipient: m.self.ProcessID})
+	m.disconnect(start.Add(4*time.Second), sender.ProcessID)
+	// A hello to an address has no recipient, and so gives no round trip.
+	now := start.Add(10 * time.Second)
+	m.receive(now, sender, &message{Kind: kindHello, Header: header{SendTime: time.Second}})
+	m.outbox = nil
+	m.tick(now)
+	if !slices.ContainsFunc(m.outbox, func(sent outgoing) bool { return sent.message.Kind == kindHello }) {
+		t.Fatalf("expected a hello to the peer while the timeout is %v, actual %d other messages", m.timeout, len(m.outbox))
+	}
+}
