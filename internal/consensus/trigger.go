@@ -121,7 +121,8 @@ func (m *machine) startColdStartIfDue() {
 	}
 	t.lastGeneration = generation
 	t.completeTime = time.Time{}
-	t.round = &round{ballot: ballot{Generation: generation, ProcessID: m.self.ProcessID}, roster: t.roster, probed: findNewest(reports).Position}
+	t.round = &round{ballot: ballot{Generation: generation, ProcessID: m.self.ProcessID}, roster: t.roster}
+	t.round.probed = findNewest(reports).Position
 	m.sendRound()
 }
 
