@@ -26,7 +26,6 @@ func loadShallowState(
 	loaded := state{version: version}
 	options.SkipsResidents = true
 	options.FindScanned = findScannedBucket
-	options.MaxCacheBytes /= 2 // Contract data has a cache of its own.
 	var group errgroup.Group
 	group.Go(func() (err error) {
 		loaded.live, err = bucketlist.RestoreShallow(ctx, directory, published, source, options)

@@ -205,7 +205,7 @@ func TestPrefetchedReadsAreNoMisses(t *testing.T) {
 		prefetch.AddScan(prefix)
 	}
 	for _, ledgerKey := range h.keys {
-		if needsKeyQuery(xdr.LedgerEntryType(binary.BigEndian.Uint32(ledgerKey))) {
+		if xdr.LedgerEntryType(binary.BigEndian.Uint32(ledgerKey)) == xdr.LedgerEntryTypeContractData {
 			prefetch.AddKey(ledgerKey)
 		}
 	}
@@ -364,7 +364,8 @@ func TestPrefetchOmitsLocalKeysWithoutCausingAMiss(t *testing.T) {
 	}))
 	excludedCount := 0
 	for keyTag, keys := range keysByTag {
-		if _, isFetched := list.deep.remote.findCached(selector(keyTag)); visitedTags[keyTag] && !isFetched {
+		parsed, _ := parseKey(keys[0])
+		if _, isFetched := list.deep.remote.findCached(parsed.computeSelector(), keyTag.getPrefix()); visitedTags[keyTag] && !isFetched {
 			excludedCount++
 		}
 		if len(keys) == 1 { // A local key also excludes the others with its tag, which then cost a miss.

@@ -12,8 +12,7 @@ import (
 // Two more kinds of query have one of these values as their first word. All numbers are little-endian.
 const (
 	// keyQuery is followed by LedgerKeys, each after its 32-bit size. The answer has, for each key with a record,
-	// the key's 32-bit index, the record's 64-bit offset and the record. A selector cannot name contract data,
-	// because the entries of one contract, which may be millions, have only 15 bits of their tags to tell them apart.
+	// the key's 32-bit index, the record's 64-bit offset and the record. Only the eviction scan needs offsets.
 	keyQuery = 1 << 62
 	// layoutQuery is followed by the 64-bit index of a block of layoutBlockBytes. The answer has the bucket's version, its size and the
 	// offset of the first record that starts in or after the block, of 64 bits each. Then it has the size of each record that starts in
@@ -28,6 +27,10 @@ const (
 
 // layoutBlockBytes is what the public network's eviction scan reads in 64 to 320 ledgers. Tests reduce it.
 var layoutBlockBytes int64 = 32 << 20
+
+func (k key) encode() string {
+	return string(binary.BigEndian.AppendUint32(nil, uint32(k.entryType))) + string(k.fields)
+}
 
 // locatedRecord is a record and its offset in its bucket. The zero value stands for an absent one.
 type locatedRecord struct {
@@ -62,10 +65,10 @@ func (a *answer) addKeyRecords(keys []byte) error {
 			return fmt.Errorf("key %d of the query: %w", index, err)
 		}
 		keys = keys[keyEnd:]
-		if first, end := a.findKeyBlocks(target); first < end {
-			targets, indexes, ranges = append(targets, target), append(indexes, index), append(ranges, blockRange{first, end})
+		for ranges = a.appendKeyBlocks(ranges, target); len(targets) < len(ranges); {
+			targets, indexes = append(targets, target), append(indexes, index)
 		}
-		if len(targets) == lookupBatchSize || len(keys) == 0 {
+		if len(targets) >= lookupBatchSize || len(keys) == 0 {
 			a.readPages(ranges, a.runBlocking)
 			for position, blocks := range ranges {
 				a.addKeyRecord(targets[position], indexes[position], blocks)

@@ -1,11 +1,8 @@
 package bucketlist
 
 import (
-	"cmp"
 	"runtime/debug"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -17,7 +14,6 @@ type Prefetch struct {
 	remote    *remoteState
 	isPinned  bool
 	selectors []selector
-	keys      map[string]struct{}
 	scans     *remoteScans
 	// local holds a reference to the list's own larger buckets, oldest first, from ExcludeLocalKeys until Fetch.
 	local []*bucket
@@ -28,7 +24,7 @@ const firstExcludingLevel = 3
 
 // NewPrefetch returns an empty Prefetch for l, which is shallow. With isPinned, its entries are kept until the list is rebased.
 func (l *List) NewPrefetch(isPinned bool) *Prefetch {
-	return &Prefetch{remote: l.deep.remote, isPinned: isPinned, keys: map[string]struct{}{}, scans: l.deep.scans}
+	return &Prefetch{remote: l.deep.remote, isPinned: isPinned, scans: l.deep.scans}
 }
 
 // ExcludeLocalKeys makes the next Fetch, which must follow, omit the keys that l has itself. Those are
@@ -42,12 +38,8 @@ func (p *Prefetch) ExcludeLocalKeys(l *List) {
 
 // AddKey announces a Get. It ignores a malformed ledgerKey.
 func (p *Prefetch) AddKey(ledgerKey []byte) {
-	switch parsed, err := parseKey(ledgerKey); {
-	case err != nil:
-	case needsKeyQuery(parsed.entryType):
-		p.keys[string(ledgerKey)] = struct{}{}
-	default:
-		p.addSelector(selector(parsed.computeTag()))
+	if parsed, err := parseKey(ledgerKey); err == nil {
+		p.addSelector(parsed.computeSelector())
 	}
 }
 
@@ -79,17 +71,8 @@ func (p *Prefetch) addSelector(asked selector) {
 }
 
 // Fetch fetches what was added since the last call, as far as the list does not have it. It
-// calls visit, which may be nil and may add more, with each LedgerEntry other than contract data that has arrived or is excluded.
+// calls visit, which may be nil and may add more, with each LedgerEntry that has arrived or is excluded.
 func (p *Prefetch) Fetch(visit func(entry []byte)) error {
-	var group errgroup.Group
-	if keys := p.keys; len(keys) > 0 {
-		p.keys = map[string]struct{}{}
-		group.Go(func() error { return p.remote.keys.prefetch(keys) })
-	}
-	return cmp.Or(p.fetchSelectors(visit), group.Wait())
-}
-
-func (p *Prefetch) fetchSelectors(visit func(entry []byte)) error {
 	table := &p.remote.current
 	if p.isPinned {
 		table = &p.remote.pinned
@@ -145,7 +128,7 @@ func findOldestRecords(found []record, sources []*bucket, selectors []selector) 
 	defer ignoreFault(debug.SetPanicOnFault(true))
 	lookups := make([]warmLookup, 0, warmBatchSize)
 	for _, asked := range selectors {
-		if !asked.isPrefix() {
+		if !asked.isPrefix() && !asked.shorten().isHashed() {
 			lookups = append(lookups, warmLookup{tag: tag(asked), filterHash: computeFilterHash(tag(asked))})
 		}
 	}

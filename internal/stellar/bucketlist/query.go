@@ -17,8 +17,8 @@ import (
 // of those types in their order, and then those of each short selector, all as a bucket encodes them. key_query.go has the other kinds.
 const queryWordBytes = 8
 
-// selector is the tag of a key, or a tag prefix, which stands for an account's entries of one type. A tag has
-// a fifth of the size of its key, and the asker compares the keys. A prefix has the parity that no tag has.
+// selector is the computeSelector of a key, or a tag prefix, which stands for an account's entries of one type. It has
+// at most a fifth of the size of its key, and the asker compares the keys. A prefix has the parity that no tag has.
 type selector uint64
 
 func newPrefixSelector(prefix uint64) selector {
@@ -128,6 +128,8 @@ type answer struct {
 	runBlocking BlockingFunc
 	// partitionHint is the partition of the last selector.
 	partitionHint int
+	// lookups is the buffer of locateSelectors.
+	lookups []warmLookup
 }
 
 // WriteAnswer writes the answer to a query. After an error, what it has written must be discarded. runBlocking may be nil.
@@ -176,27 +178,55 @@ func (a *answer) addTypeRecords(entryTypes uint64) {
 func (a *answer) addSelectedRecords(selectors []byte) error {
 	decoder := selectorDecoder{unread: selectors}
 	var buffer [warmBatchSize]shortSelector
-	lookups := make([]warmLookup, 0, min(len(selectors), lookupBatchSize+warmBatchSize))
-	ranges := make([]blockRange, cap(lookups))
+	capacity := min(len(selectors), lookupBatchSize+warmBatchSize)
+	located := locatedSelectors{selectors: make([]shortSelector, 0, capacity), ranges: make([]blockRange, 0, capacity)}
 	for len(decoder.unread) > 0 && a.err == nil {
-		for lookups = lookups[:0]; len(decoder.unread) > 0 && len(lookups) < lookupBatchSize; {
+		located.selectors, located.ranges = located.selectors[:0], located.ranges[:0]
+		for len(decoder.unread) > 0 && len(located.ranges) < lookupBatchSize {
 			batch, err := decoder.decodeBatch(buffer[:0])
 			if err != nil {
 				return err
 			}
-			lookups = a.admitSelectors(lookups, batch)
+			a.locateSelectors(&located, batch)
 		}
-		locateRecords(lookups)
-		for index := range lookups {
-			ranges[index] = blockRange{lookups[index].start, a.findPrefixEnd(lookups[index].start, lookups[index].tag.getPrefix())}
-		}
-		a.readPages(ranges[:len(lookups)], a.runBlocking)
-		for start := 0; start < len(lookups); start += cachedBlockCount {
-			end := min(start+cachedBlockCount, len(lookups))
-			a.addLocatedRecords(lookups[start:end], ranges[start:end])
+		a.readPages(located.ranges, a.runBlocking)
+		for start := 0; start < len(located.ranges); start += cachedBlockCount {
+			end := min(start+cachedBlockCount, len(located.ranges))
+			a.addLocatedRecords(located.selectors[start:end], located.ranges[start:end])
 		}
 	}
 	return nil
+}
+
+// locatedSelectors has, at each index, a selector and blocks that may have its records.
+type locatedSelectors struct {
+	selectors []shortSelector
+	ranges    []blockRange
+}
+
+// locateSelectors adds the blocks of at most warmBatchSize selectors to located, in their order.
+func (a *answer) locateSelectors(located *locatedSelectors, selectors []shortSelector) {
+	for len(selectors) > 0 {
+		orderedCount := slices.IndexFunc(selectors, shortSelector.isHashed)
+		if orderedCount == 0 {
+			for located.ranges = a.hashed.appendBlocks(located.ranges, selectors[0]); len(located.selectors) < len(located.ranges); {
+				located.selectors = append(located.selectors, selectors[0])
+			}
+			selectors = selectors[1:]
+			continue
+		}
+		if orderedCount < 0 {
+			orderedCount = len(selectors)
+		}
+		a.lookups = a.admitSelectors(a.lookups[:0], selectors[:orderedCount])
+		locateRecords(a.lookups)
+		for index := range a.lookups {
+			lookup := &a.lookups[index]
+			located.selectors = append(located.selectors, shortSelector(lookup.tag))
+			located.ranges = append(located.ranges, blockRange{lookup.start, a.findPrefixEnd(lookup.start, lookup.tag.getPrefix())})
+		}
+		selectors = selectors[orderedCount:]
+	}
 }
 
 // admitSelectors appends a lookup for each of at most warmBatchSize selectors that the filters admit.
@@ -233,8 +263,8 @@ var rejectingWord, admittingWord uint64 = 0, math.MaxUint64
 // cachedBlockCount is the number of blocks that are loaded into the L1 cache at once.
 const cachedBlockCount = 16
 
-// addLocatedRecords adds the records of each of lookups, which are in the range with the same index.
-func (a *answer) addLocatedRecords(lookups []warmLookup, ranges []blockRange) {
+// addLocatedRecords adds the records of each of selectors, which are in the range with the same index.
+func (a *answer) addLocatedRecords(selectors []shortSelector, ranges []blockRange) {
 	for _, blocks := range ranges { // The first load of each block starts its page walk.
 		start, _ := a.getExtent(blocks.first, blocks.end)
 		cpucache.LoadValue(&a.file.lookupMapping[start])
@@ -243,10 +273,15 @@ func (a *answer) addLocatedRecords(lookups []warmLookup, ranges []blockRange) {
 		start, end := a.getExtent(blocks.first, blocks.first+1)
 		cpucache.LoadBytes(a.file.lookupMapping[start:end])
 	}
-	for index := range lookups {
-		asked := shortSelector(lookups[index].tag)
+	for index, asked := range selectors {
 		a.visitBlocks(ranges[index], func(current record, _ int) bool {
 			parsed := current.getKey()
+			if asked.isHashed() {
+				if parsed.computeSelector().shorten() == asked {
+					a.addRecord(current)
+				}
+				return true
+			}
 			prefix := shortenPrefix(parsed.computePrefix())
 			if prefix == asked.getPrefix() && (asked.isPrefix() || selector(parsed.computeTag()).shorten() == asked) {
 				a.addRecord(current)

@@ -35,7 +35,6 @@ type remoteState struct {
 	maxCacheBytes int
 	// lastLedger is the newest ledger whose changes the parts have.
 	lastLedger chain.Sequence
-	keys       keyCache
 
 	mutex sync.Mutex
 	// Once current has half of maxCacheBytes, it replaces previous. An answer that is prefetched again moves to current.
@@ -49,7 +48,7 @@ func openRemoteState(directory *Directory, checkpoint chain.Sequence, options *D
 	}
 	remote := &remoteState{
 		parts: parts, hasResidents: !options.SkipsResidents, maxCacheBytes: options.MaxCacheBytes,
-		lastLedger: GetMergeVersionLedger(checkpoint, options.FirstLevel), keys: keyCache{parts: parts, maxBytes: options.MaxCacheBytes},
+		lastLedger: GetMergeVersionLedger(checkpoint, options.FirstLevel),
 	}
 	if options.SkipsResidents {
 		return remote, nil
@@ -64,11 +63,11 @@ func openRemoteState(directory *Directory, checkpoint chain.Sequence, options *D
 	return remote, nil
 }
 
-// findCached returns the records of a selector, or of its whole prefix.
-func (r *remoteState) findCached(asked selector) (records []byte, isKnown bool) {
+// findCached returns the records of asked, or of the whole tag prefix of its keys.
+func (r *remoteState) findCached(asked selector, prefix uint64) (records []byte, isKnown bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, candidate := range [...]selector{asked, newPrefixSelector(tag(asked).getPrefix())} {
+	for _, candidate := range [...]selector{asked, newPrefixSelector(prefix)} {
 		for _, table := range [...]*answerTable{&r.current, &r.pinned, &r.previous} {
 			if records, isKnown = table.find(candidate); isKnown {
 				return records, true
@@ -96,9 +95,9 @@ func (r *remoteState) warmAnswers(lookups []warmLookup) {
 	}
 }
 
-// getRecords returns live records that include those of a selector. It waits for them if they were not prefetched.
-func (r *remoteState) getRecords(asked selector) ([]byte, error) {
-	if records, isKnown := r.findCached(asked); isKnown {
+// getRecords returns live records that include those of asked, whose keys have prefix. It waits for them if they were not prefetched.
+func (r *remoteState) getRecords(asked selector, prefix uint64) ([]byte, error) {
+	if records, isKnown := r.findCached(asked, prefix); isKnown {
 		return records, nil
 	}
 	found, err := r.fetchRecords([]selector{asked}, &r.current, true)
@@ -110,10 +109,11 @@ func (r *remoteState) findRecord(target *probe) (record, error) {
 	if r.isResident(target.tag.getPrefix()) {
 		return r.resident.findRecord(target), nil
 	}
-	if needsKeyQuery(target.key.entryType) {
-		return r.keys.findRecord(target.key)
+	asked := selector(target.tag)
+	if isHashedType(target.key.entryType) {
+		asked = target.key.computeSelector()
 	}
-	records, err := r.getRecords(selector(target.tag))
+	records, err := r.getRecords(asked, target.tag.getPrefix())
 	return findAmongRecords(records, target.key), err
 }
 
@@ -145,7 +145,7 @@ func (r *remoteState) openRange(low, high uint64) (*bucket, error) {
 	case high > low+1:
 		return nil, wrapDeepError(fmt.Errorf("all entries of type %d are needed", low>>tagFieldBits))
 	}
-	records, err := r.getRecords(newPrefixSelector(low))
+	records, err := r.getRecords(newPrefixSelector(low), low)
 	if err != nil {
 		return nil, err
 	}
@@ -194,8 +194,7 @@ func addNewestRecords(found [][]byte, selectors []selector, answer []byte) error
 		if err != nil {
 			return err
 		}
-		keyTag := parsed.computeTag()
-		for _, asked := range [...]selector{selector(keyTag), newPrefixSelector(keyTag.getPrefix())} {
+		for _, asked := range [...]selector{parsed.computeSelector(), newPrefixSelector(parsed.computePrefix())} {
 			switch index, isAsked := slices.BinarySearch(selectors, asked); {
 			case !isAsked:
 			case found[index] == nil:

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/archive"
@@ -18,8 +17,6 @@ import (
 const (
 	// minBlockBytes ends a block. The index has 16 bytes for each block.
 	minBlockBytes = 768
-	// minKeyedBlockBytes replaces it for contract data, where the index also has the block's last key.
-	minKeyedBlockBytes = 4 << 10
 	// minPartitionHashCount ends a filter partition, whose filter then fits the L2 cache while it is built.
 	minPartitionHashCount = 32 << 10
 	// continuedFlag, in the tag of a block, means that the next block starts with the prefix that this one ends with.
@@ -41,9 +38,8 @@ type blockIndex struct {
 	// blocks has only an index. Each slot has the prefix of a block's last record, and the block's offset and checksum.
 	blocks     bucket
 	partitions []filterPartition
-	// lastKeys holds the key fields of the last record of each block from firstKeyedBlock on, while that is contract data.
-	lastKeys        [][]byte
-	firstKeyedBlock int
+	// hashed has the keys of hashedTypes, which the filters lack.
+	hashed hashIndex
 }
 
 func (x *blockIndex) getBlockCount() int { return x.blocks.getRecordCount() }
@@ -65,9 +61,7 @@ func (x *blockIndex) findPartition(prefix uint64, hint int) int {
 
 // getSelectorFilter returns the filter that has asked, if the bucket has a record for it. It is empty if no single filter can tell.
 func (p *filterPartition) getSelectorFilter(asked shortSelector) filter {
-	prefix := asked.getPrefix()
-	entryType := xdr.LedgerEntryType(prefix >> tagFieldBits)
-	if prefix == p.lastPrefix || needsKeyQuery(entryType) || asked.isPrefix() && scannedTypes&(1<<entryType) == 0 {
+	if asked.getPrefix() == p.lastPrefix || asked.isPrefix() && scannedTypes&(1<<asked.getEntryType()) == 0 {
 		return nil
 	}
 	return p.filter
@@ -82,37 +76,21 @@ func (x *blockIndex) findPrefixEnd(first int, prefix uint64) int {
 	return min(end+1, x.getBlockCount())
 }
 
-// findKeyBlocks returns the blocks, from first up to end, that may have target.
-func (x *blockIndex) findKeyBlocks(target key) (first, end int) {
-	prefix := shortenPrefix(target.computePrefix())
-	first = x.blocks.findPrefix(prefix)
-	if !needsKeyQuery(target.entryType) {
-		asked := selector(target.computeTag()).shorten()
-		if first < x.getBlockCount() && !x.getPartition(first).getSelectorFilter(asked).mayContain(computeFilterHash(tag(asked))) {
-			return first, first
-		}
-		return first, x.findPrefixEnd(first, prefix)
+// appendKeyBlocks appends the blocks that may have target.
+func (x *blockIndex) appendKeyBlocks(ranges []blockRange, target key) []blockRange {
+	asked := target.computeSelector().shorten()
+	if asked.isHashed() {
+		return x.hashed.appendBlocks(ranges, asked)
 	}
-	keyOffset := first - x.firstKeyedBlock
-	first += sort.Search(x.blocks.findPrefix(prefix+1)-first, func(offset int) bool {
-		return target.compare(key{target.entryType, x.lastKeys[keyOffset+offset]}) <= 0
-	})
-	if first == x.getBlockCount() || !x.getPartition(first).filter.mayContain(computeFilterHash(target.computeFilterValue())) {
-		return first, first
+	first := x.blocks.findPrefix(asked.getPrefix())
+	if first == x.getBlockCount() || !x.getPartition(first).getSelectorFilter(asked).mayContain(computeFilterHash(tag(asked))) {
+		return ranges
 	}
-	return first, first + 1
+	return append(ranges, blockRange{first, x.findPrefixEnd(first, asked.getPrefix())})
 }
 
 func (x *blockIndex) getPartition(block int) *filterPartition {
 	return &x.partitions[sort.Search(len(x.partitions), func(index int) bool { return x.partitions[index].endBlock > block })]
-}
-
-// computeFilterValue returns what the filters have for k. The tags of one contract's entries differ in only a few bits.
-func (k key) computeFilterValue() tag {
-	if needsKeyQuery(k.entryType) {
-		return tag(xxhash.Sum64(k.fields))
-	}
-	return tag(selector(k.computeTag()).shorten())
 }
 
 // blockIndexBuilder indexes a bucket while it arrives.
@@ -129,9 +107,9 @@ type blockIndexBuilder struct {
 	blockOffset   int
 	blockChecksum uint32
 	lastPrefix    uint64 // of the last record
-	lastKey       []byte // the key fields of the last record, if that is contract data
 	// filterValues are those of the open partition.
-	filterValues []tag
+	filterValues  []tag
+	hashedRecords []hashedRecord
 }
 
 // addContent indexes the next bytes of the bucket, and does not retain content.
@@ -178,9 +156,12 @@ func (b *blockIndexBuilder) addRecords(data []byte) []byte {
 			return nil
 		}
 		prefix := shortenPrefix(parsed.computePrefix())
-		if b.isBlockFull() {
+		if b.offset-b.blockOffset >= minBlockBytes {
 			updateChecksum()
 			b.finishBlock(prefix == b.lastPrefix)
+			if len(b.filterValues) >= minPartitionHashCount {
+				b.finishPartition()
+			}
 		}
 		b.addKey(parsed, prefix)
 		b.offset += len(current)
@@ -201,23 +182,16 @@ func (b *blockIndexBuilder) parseRecordKey(current record) (key, error) {
 	return parsed, err
 }
 
-func (b *blockIndexBuilder) isBlockFull() bool {
-	if len(b.lastKey) > 0 {
-		return b.offset-b.blockOffset >= minKeyedBlockBytes
-	}
-	return b.offset-b.blockOffset >= minBlockBytes
-}
-
 func (b *blockIndexBuilder) addKey(added key, prefix uint64) {
-	b.filterValues = append(b.filterValues, added.computeFilterValue())
+	if short := added.computeSelector().shorten(); short.isHashed() {
+		b.hashedRecords = append(b.hashedRecords, hashedRecord{short.getIndexHash(), uint32(len(b.blocks.slots))})
+	} else {
+		b.filterValues = append(b.filterValues, tag(short))
+	}
 	if scannedTypes&(1<<added.entryType) != 0 && prefix != b.lastPrefix {
 		b.filterValues = append(b.filterValues, tag(prefix<<tagHashBits))
 	}
 	b.lastPrefix = prefix
-	b.lastKey = b.lastKey[:0]
-	if needsKeyQuery(added.entryType) {
-		b.lastKey = append(b.lastKey, added.fields...)
-	}
 }
 
 func (b *blockIndexBuilder) finishBlock(isContinued bool) {
@@ -225,16 +199,9 @@ func (b *blockIndexBuilder) finishBlock(isContinued bool) {
 	if isContinued {
 		finished.tag |= continuedFlag
 	}
-	if len(b.lastKey) > 0 {
-		b.firstKeyedBlock = len(b.blocks.slots) - len(b.lastKeys)
-		b.lastKeys = append(b.lastKeys, slices.Clone(b.lastKey))
-	}
 	b.blocks.slots = append(b.blocks.slots, finished)
 	b.blockOffset = b.offset
 	b.blockChecksum = 0
-	if len(b.filterValues) >= minPartitionHashCount {
-		b.finishPartition()
-	}
 }
 
 func (b *blockIndexBuilder) finishPartition() {
@@ -259,12 +226,11 @@ func (b *blockIndexBuilder) finish() error {
 	}
 	if b.offset > b.blockOffset {
 		b.finishBlock(false)
-	}
-	if len(b.filterValues) > 0 {
 		b.finishPartition()
 	}
+	b.hashed = buildHashIndex(b.hashedRecords, len(b.blocks.slots))
 	b.blocks.slots = slices.Concat(b.blocks.slots, []slot{slot{}.moveTo(b.offset)}) // without spare capacity
 	b.blocks.computeTypeStarts()
-	b.partial, b.filterValues = nil, nil
+	b.partial, b.filterValues, b.hashedRecords = nil, nil, nil
 	return nil
 }

@@ -49,11 +49,12 @@ func TestServedBucketAnswersAsAScanOfItsRecords(t *testing.T) {
 		}
 		// Each selector for a long run reads all of it.
 		parsed, _ := parseEntryKey(entry)
-		isInLongRun := needsKeyQuery(parsed.entryType) || bytes.HasPrefix(parsed.fields, newDataEntry(0, "", 1)[8:][:accountIDSizeBytes])
+		isInLongRun := isHashedType(parsed.entryType) || bytes.HasPrefix(parsed.fields, newDataEntry(0, "", 1)[8:][:accountIDSizeBytes])
 		if !isInLongRun || index%4001 == 0 {
-			selectors = append(selectors, selector(parsed.computeTag()), newPrefixSelector(parsed.computePrefix()))
+			selectors = append(selectors, newPrefixSelector(parsed.computePrefix()))
 		}
-		if !isInLongRun || needsKeyQuery(parsed.entryType) || index%4001 == 0 {
+		if !isInLongRun || isHashedType(parsed.entryType) || index%4001 == 0 {
+			selectors = append(selectors, parsed.computeSelector())
 			keys = append(keys, ledgerKey)
 		}
 	}
@@ -66,7 +67,7 @@ func TestServedBucketAnswersAsAScanOfItsRecords(t *testing.T) {
 	_, offset := parseMetadata(content)
 	visitRecords(content[offset:], func(current record) bool {
 		parsed := current.getKey()
-		for _, asked := range []selector{selector(parsed.computeTag()), newPrefixSelector(parsed.computePrefix())} {
+		for _, asked := range []selector{parsed.computeSelector(), newPrefixSelector(parsed.computePrefix())} {
 			recordsBySelector[asked.shorten()] = append(recordsBySelector[asked.shorten()], current...)
 		}
 		if parsed.entryType == xdr.LedgerEntryTypeData {
