@@ -102,7 +102,8 @@ func (q *Query) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&q.TLSCertificateFile, "tls-certificate", q.TLSCertificateFile, "PEM `file` with the certificate chain of the query endpoint")
 	flags.StringVar(&q.TLSKeyFile, "tls-key", q.TLSKeyFile, "PEM `file` with the key of --tls-certificate")
 	flags.StringVar(&q.TokenFile, "token-file", q.TokenFile, "`file` with the bearer token that queries must present")
-	flags.StringArrayVar(&q.CORSOrigins, "cors-origin", q.CORSOrigins, "`origin`, such as https://app.example, or *, that may call /rpc and /horizon (repeatable)")
+	flags.StringArrayVar(&q.CORSOrigins, "cors-origin", q.CORSOrigins,
+		"`origin`, such as https://app.example, or *, that may call /rpc and /horizon (repeatable)")
 	flags.Uint32Var(&q.MemoryMB, "query-memory-mb", q.MemoryMB, "memory for all queries in progress on one store, in `MiB` (default: an eighth of the memory, from 128 to 4096)")
 	flags.StringArrayVar(&q.BackupLocations, "backup-location", q.BackupLocations,
 		"`location` to which, or below which, the backup command may have the stores upload: "+
