@@ -8,6 +8,7 @@ A model that wrote none of the three read their code and ran them as a user woul
 |---|---|---|
 | A descending page of `/horizon` skipped ledgers if its cursor came from a node up to 12 ledgers ahead | Reading. Such a lag counts as current, so the page started at the node's own watermark | 503 for a cursor that close above the watermark of a following node. A cursor far above it still means "from the end" |
 | While any old range was being repaired, each latest page, account and `cursor=now` of `/horizon` was a 503, although `/readyz` was 200 | Deleting two segments from all stores. The code meant to allow it, but its test used a reply that no coordinator sends: `repairing` without `NotCurrent` | The rule uses `HasOnlyGap`, as `/readyz` does. A store that has lost its leader clears that flag |
+| Around a gap, a balance got 503 while a newer segment awaited its mark as stitched | `TestGapRefusesOnlyTheQueriesThatNeedIt` failed rarely on a loaded machine, and 8 times in 10 with marks delayed by 50 ms | That search waits for the mark, as the others do. The test keeps the delay, and passed 30 times |
 | A clone source could pad a plain block with up to 1 GiB of zeros. The segment passed every check, and each read decompressed the padding | Reading: no hash covers the bytes between records. Format 2 had the same fault | The check requires that the records fill the block. The writers of all four releases do that |
 | The check held up to 32 ledgers of forged meta, of up to 1 GiB each, before a digest could refute it | Reading. With 3 MiB of zeros a ledger it allocated 135 MB | It copies the net changes after 16 MiB, and reuses its buffers |
 

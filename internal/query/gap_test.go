@@ -42,7 +42,8 @@ func TestGapRefusesOnlyTheQueriesThatNeedIt(t *testing.T) {
 	c.finishSegment()
 	last := c.GetRange().Last
 	whole := startNode(t, nodeOptions{source: &c.testChain, watermark: last})
-	damaged := startNode(t, nodeOptions{source: &c.testChain, watermark: last, missingLedger: 64})
+	// The first queries precede the marks of the segments after the gap.
+	damaged := startNode(t, nodeOptions{source: &c.testChain, watermark: last, missingLedger: 64, markDelay: 50 * time.Millisecond})
 	getPath := func(name string) string { return "/v1/accounts/" + keypair.Root(name).Address() }
 	recentTime := time.Unix(c.getCloseTime(t, 140), 0).UTC().Format(time.RFC3339)
 	var requests sync.WaitGroup

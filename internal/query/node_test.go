@@ -103,6 +103,8 @@ type nodeOptions struct {
 	hasNoMeta bool
 	// missingLedger, if not 0, is in a segment that the store lacks.
 	missingLedger chain.Sequence
+	// markDelay delays each command that marks segments as stitched.
+	markDelay time.Duration
 	// wrapBackend, if set, puts a faulty backend between the store and the API.
 	wrapBackend func(query.Backend) query.Backend
 }
@@ -133,7 +135,7 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 	leaderListener, storeListener, directory := listenOnLoopback(t), listenOnLoopback(t), t.TempDir()
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { _ = transport.Serve(t.Context(), leaderListener, credentials, node.newLeader(identity)) })
+	running.Go(func() { _ = transport.Serve(t.Context(), leaderListener, credentials, node.newLeader(identity, options.markDelay)) })
 	member := &stubMember{node: node, record: &protocol.Record{InstanceID: "instance", Identity: identity}}
 	readers := make(chan *reader.Reader, 1)
 	running.Go(func() {
@@ -186,7 +188,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-func (n *testNode) newLeader(identity protocol.Identity) *http.ServeMux {
+func (n *testNode) newLeader(identity protocol.Identity, markDelay time.Duration) *http.ServeMux {
 	getWatermark := func(context.Context, *protocol.Empty) (*protocol.WatermarkReply, error) {
 		if reply := n.leaderReply.Load(); reply != nil {
 			return reply, nil
@@ -220,6 +222,9 @@ func (n *testNode) newLeader(identity protocol.Identity) *http.ServeMux {
 					n.hasReceipt.Store(true)
 					command.Stitched = append(command.Stitched, change.Receipt.GetSegmentID())
 				}
+			}
+			if len(command.Stitched) > 0 {
+				time.Sleep(markDelay)
 			}
 			if err := stream.Send(command); err != nil {
 				return err

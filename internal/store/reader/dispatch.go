@@ -185,6 +185,8 @@ type searchAttempt[Request, Reply any] struct {
 	covered *coverageUnion // of the replies
 	gap     chain.Sequence // the first ledger of required that covered lacks, or 0
 	cause   error
+	// replies has the coverage of each reply.
+	replies []*storeCoverage
 }
 
 func (s *searchAttempt[Request, Reply]) addOutcome(result outcome[Reply]) {
@@ -192,6 +194,7 @@ func (s *searchAttempt[Request, Reply]) addOutcome(result outcome[Reply]) {
 		s.cause = selectCause(s.cause, result.err)
 	} else {
 		s.required = s.merge(result.peer, result.reply)
+		s.replies = append(s.replies, result.coverage)
 		s.covered.addParts(result.coverage[:countValidParts(s.request)])
 	}
 	s.gap = s.covered.findGap(s.required)

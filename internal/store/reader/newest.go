@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
@@ -51,19 +52,30 @@ func (r *Reader) SearchNewestAfterGap(ctx context.Context, keySets []index.KeySe
 	if err := r.CheckSynced(ctx, asOf); err != nil {
 		return nil, 0, err
 	}
-	local, err := r.getLocal()
-	if err != nil {
+	if _, err := r.getLocal(); err != nil {
 		return nil, 0, err
 	}
 	request := &newestRequest{keySets, asOf}
 	newest = map[index.Key]chain.Sequence{}
 	within, merge := request.askShards(ctx, r, newest)
-	attempt := searchAttempt[newestRequest, newestReply]{
-		operation: searchNewestOperation, request: request, merge: merge, required: within, skipsUnhealthy: true,
+	if within.Count() == 0 {
+		return newest, 0, nil
 	}
-	if within.Count() > 0 && attempt.run(ctx, r, local, time.Now().Add(firstAttemptTimeout)) != nil {
+	// A segment that its store is about to mark as stitched is no gap. If the mark does not come, gap has the result.
+	_ = r.runAttempts(ctx, func(local *localStore, _ time.Time) error {
+		attempt := searchAttempt[newestRequest, newestReply]{
+			operation: searchNewestOperation, request: request, merge: merge, required: within, skipsUnhealthy: true,
+		}
+		gap = 0
+		if err := attempt.run(ctx, r, local, time.Now().Add(firstAttemptTimeout)); err == nil {
+			return nil
+		}
 		gap = attempt.covered.findLastGap(within)
-	}
+		if slices.ContainsFunc(attempt.replies, func(covered *storeCoverage) bool { return covered.hasUnstitched(gap) }) {
+			return errUnmarked
+		}
+		return nil
+	})
 	return newest, gap, nil
 }
 
