@@ -175,3 +175,62 @@ Both predictions were made before the runs, with the command above and unchanged
 | A clone by those | The same, and `--clone --source-mbit-s 29440 --stores 8 --replicas 1` | 56.7 s | 60.4 s (-6%) |
 
 The clone's largest object took the whole 60 s on its one-core worker. The model ignores a worker's cores for that object, although several now inflate it, so it probably overestimates for larger workers. That was not measured.
+
+## The public network, by era
+
+The model had one kind of transaction and charged whole snapshots for meta, so the real network needed nine scaled flags. It also predated format 3, staged lookups and merges at the stores.
+
+### Sizes
+
+An *era* now has its own bytes a transaction. The table is measured on 56 recorded public ledgers with 17,198 transactions; `TestRecordedErasMatchTheRecordedLedgers` repeats it.
+
+| Protocols | Transactions | Transactions file | Lake | Blocks | Index, at 0.67 of the runs | Net changes, at 3,000 transactions |
+|---|---|---|---|---|---|---|
+| 11 to 19 | 5,783 | 225 | 437 | 303 | 41 | 101 |
+| 20 to 22 | 2,614 | 248 | 588 | 421 | 68 | 137 |
+| 23 to 30 | 8,801 | 242 | 557 | 390 | 46 | 106 |
+
+The sample probably overstates the later eras: it was chosen for upgrades and evictions, and its blocks are short. Published figures are about 200 for a classic transaction and 480 for the lake. It was not corrected for that.
+
+The earlier size of a bucket was 35 bytes a transaction, saturating at the state, and then scaled to the snapshot. For 11 billion transactions and 13 GB, that scale also shrank the smallest buckets, to about a tenth of the recorded net changes.
+A bucket is now a power of its transaction count, through two points: the net changes, and the state at the tip. Nothing below was fitted.
+
+| Check | Model | Measured |
+|---|---|---|
+| Buckets over transactions files in a real archive | 2.1 | 2.1, from shares of 59% and 28%. So close a match is chance |
+| `public-cluster.json`: GB of distinct buckets that the stores load | 26.3 | 24.8 |
+| Its GB from the mirrors | 47.7 | 47.5 |
+
+Stored buckets thus take about 105 bytes a transaction on the real network, where `ledger-codec.md` assumed 60.
+
+### Unit costs
+
+The fit is one run of `public-cluster.json` at f109802a, on 175 one-core workers and 16 four-core stores, with its faults and 500 queries a second.
+
+| Cost | Source |
+|---|---|
+| 59 µs a transaction | 7,789 core-s of the workers, less their starts and the repeated part of preparation |
+| 0.79 of a worker's core, 0.55 of a store's | The process's share of the busy time |
+| 97 µs a transaction of meta | 1.65 times the above. Three pairs of syncs on one machine, side by side: 2M transactions of which 42% are meta took 1.27, 1.25 and 1.29 times the workers' CPU of 2M classic ones |
+| 8 µs more for a real classic transaction | It has 1.75 signatures instead of 1.19. Carried over from an earlier review, and not measured again |
+| 32 s a GB to load a bucket | The largest load. Smaller ones took 35 to 95 while all began at once; an idle machine needs 14 core-s |
+| 0.6 second loads | 39.8 GB loaded, of 24.8 distinct |
+| 20 s a GB for an object | The two largest that no slow copy held back: 13 and 28. An idle core needs 4 |
+| 4 µs of lookups; 0.8 s a GB of resident entries | Rough shares of the profiles |
+| 11 µs for an entry outside the page cache | `served-buckets.md`. No cluster run had such lookups |
+| 0.35 of a faulty lake is fetched again | `mirror-bytes.md` |
+| 42 s a GB of a clone | The earlier 22, over format 3's 0.53 times the bytes. Not measured |
+
+The model gives 83.9 s for that run, which took 100.4 (-16%). Replay ended after 76 s, and in the model after 74. The rest was the copy of the largest object to a store whose host took half of its cores. The model's machines are all equal, and it was not fitted to that.
+
+```sh
+ledgersync sim model --scenario SCENARIO --host-cores 0 --remote-level 7 --worker-cores 0.79 --store-cores 2.2 --store-memory-gb 16 --startup-seconds 2 --store-mbit-s 2000 \
+  --store-disk-mb-s 230 --worker-mbit-s 1740 --mtu-bytes 60000 --mirror-mbit-s 5000,5000,5000,5000,5000,10 --source-mbit-s 25000
+```
+
+### Prediction for `mainnet-cluster.json`
+
+On the same machines: **95 s**, 47 GB from the mirrors, 39.5 GB from the lakes, 70 GB a replica and 3.3 core-hours.
+
+It is not wholly blind. Before it was recorded, the author was told that a first run had reached only 45% after 145 s, because lookups of contract data saturated three stores, and that this was being fixed as a defect.
+No file of that run was read, and no constant follows from it. The model spreads lookups evenly over the stores, so it would have missed that run by a factor of three. The prediction is for the runs after the fix.
