@@ -3,7 +3,9 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"math"
+	"strings"
 	"testing"
 
 	"ledgersync/internal/sim/model"
@@ -53,5 +55,39 @@ func TestSimModelSizeFlagOverridesLedgers(t *testing.T) {
 	t.Parallel()
 	if actual := runSimModel(t, "--snapshot-gb", "2", "--ledgers", "480000"); math.Abs(actual.StateBytes-2e9) > 1 || math.Abs(actual.ArchiveBytes-300e9) > 1 {
 		t.Fatalf("expected 2 GB of state and 300 GB of archive, actual %+v", actual.ChainSizes)
+	}
+}
+
+func TestSimModelFlagsOverrideThePreset(t *testing.T) {
+	t.Parallel()
+	arguments := []string{"--preset", "mainnet", "--ledgers", "660000"}
+	base := runSimModel(t, arguments...)
+	if math.Abs(base.TransactionCount/110e6-1) > 0.01 || base.Stores != 32 || base.ZoneBytes == 0 || base.Cost != nil {
+		t.Errorf("expected a hundredth of the public network on 32 stores in zones, without a cost, actual %+v", base)
+	}
+	changed := runSimModel(t, append(arguments, "--zones", "1", "--source-batch-ledgers", "10", "--price-source-gb", "2")...)
+	if changed.ZoneBytes != 0 || changed.SourceRequests > base.SourceRequests/9 || changed.Cost.Sync != changed.SourceBytes/1e9*2 {
+		t.Errorf("expected no traffic between zones, a tenth of the requests and a cost of 2 a GB, actual %+v, %+v", changed, changed.Cost)
+	}
+}
+
+func TestSimModelRefusesInvalidFlags(t *testing.T) {
+	t.Parallel()
+	for arguments, expected := range map[string]string{
+		"--preset testnet":                          `--preset is "testnet", expected mainnet`,
+		"--preset mainnet --scenario other.json":    "--preset and --scenario",
+		"--preset mainnet --ledgers 0":              "--ledgers is 0",
+		"--preset mainnet --ledgers 4294967295":     "--ledgers is 4",
+		"--preset mainnet --price-mirror-gb -1":     "--price-mirror-gb is -1",
+		"--preset mainnet --zones 0":                "--zones is 0",
+		"--preset mainnet --source-batch-ledgers 0": "--source-batch-ledgers is 0",
+	} {
+		command := newSimModelCommand()
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		command.SetArgs(strings.Fields(arguments))
+		if err := command.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: expected an error with %q, actual %v", arguments, expected, err)
+		}
 	}
 }

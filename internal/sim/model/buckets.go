@@ -10,8 +10,12 @@ import (
 )
 
 const (
-	// changedBytesPerTransaction is what a transaction adds to a bucket that is small against the state.
-	changedBytesPerTransaction = 35
+	// referenceTransactions is the number of transactions for which Era.ChangedBytes is stated.
+	referenceTransactions = 3000
+	// firstObjectLevel is the first level whose snaps a node stores.
+	firstObjectLevel = 5
+	// storedSizeRatio is the size of a stored bucket over its size on a mirror.
+	storedSizeRatio = 1.04
 	// compressionRatio is the size of a compressed bucket over its size in a cache.
 	compressionRatio = 0.44
 )
@@ -50,58 +54,70 @@ func getCurr(ledger chain.Sequence, level int) bucket {
 	return bucket{getSnap(ledger, level).to, getSnap(ledger, level-1).from}
 }
 
-// listLookupBuckets returns the buckets that the stores load to answer a chunk that starts after checkpoint.
-func listLookupBuckets(checkpoint chain.Sequence, remoteLevel int) (buckets []bucket) {
-	for _, part := range bucketlist.ListDeepParts(checkpoint, remoteLevel) {
-		if part.IsCurr {
-			buckets = append(buckets, getCurr(part.Checkpoint, part.Level))
-		} else {
-			buckets = append(buckets, getSnap(part.Checkpoint, part.Level))
-		}
+func getBucket(position bucketlist.Position) bucket {
+	if position.IsCurr {
+		return getCurr(position.Checkpoint, position.Level)
 	}
-	return buckets
+	return getSnap(position.Checkpoint, position.Level)
+}
+
+func newPosition(checkpoint chain.Sequence, level int, isCurr bool) bucketlist.Position {
+	return bucketlist.Position{Checkpoint: checkpoint, BucketID: bucketlist.BucketID{Level: level, IsCurr: isCurr}}
 }
 
 // listObjects returns the buckets from firstLevel on that are new in ledgers and
 // that the node stores: each curr that becomes a snap, and each curr of the last level. The others are derived.
-func listObjects(ledgers chain.Range, firstLevel int) (objects []bucket) {
+func listObjects(ledgers chain.Range, firstLevel int) (objects []bucketlist.Position) {
 	for level := firstLevel; level < bucketlist.LevelCount; level++ {
 		interval := chain.Sequence(getSpillInterval(level - 1))
 		for commit := (ledgers.First + interval - 1) / interval * interval; commit <= ledgers.Last; commit += interval {
 			if segment.IsStoredMerge(level, commit.Checkpoint()) {
-				objects = append(objects, getCurr(commit, level))
+				objects = append(objects, newPosition(commit.Checkpoint(), level, true))
 			}
 		}
 	}
 	return objects
 }
 
-// bucketSizes gives the compressed size of any bucket of a chain.
+// bucketSizes gives the compressed size of any bucket of a chain. Transactions change the same entries
+// again, so a bucket grows with a power of their number that is below 1 (Heaps' law).
 type bucketSizes struct {
-	curve loadCurve
-	// stateBytesPerTransaction is the growth of the state, and scale makes the tip's buckets sum to Parameters.SnapshotGB.
-	stateBytesPerTransaction, scale float64
+	*history
+	// exponent makes the buckets of the tip sum to Parameters.SnapshotGB. If no plausible one does, scale makes up the difference.
+	exponent, scale float64
 }
 
-func newBucketSizes(p *Parameters, curve loadCurve) bucketSizes {
-	tip := chain.Sequence(p.Ledgers)
-	transactionCount, stateBytes := curve.countThrough(tip), p.SnapshotGB*1e9
-	if p.Engine == engine.NameNone || transactionCount == 0 || stateBytes == 0 {
-		return bucketSizes{curve: curve}
+func newBucketSizes(p *Parameters, h *history) bucketSizes {
+	const minExponent, maxExponent, bisectionCount = 0.5, 1.0, 30
+	stateBytes := p.SnapshotGB * 1e9
+	if p.Engine == engine.NameNone || h.countThrough(h.tip) == 0 {
+		return bucketSizes{history: h}
 	}
-	sizes := bucketSizes{curve: curve, stateBytesPerTransaction: stateBytes / transactionCount, scale: 1}
-	sizes.scale = stateBytes / sizes.getSnapshotBytes(tip)
+	sizes := bucketSizes{history: h, scale: 1}
+	low, high := minExponent, maxExponent
+	for range bisectionCount {
+		sizes.exponent = (low + high) / 2
+		if sizes.getSnapshotBytes(h.tip) < stateBytes {
+			low = sizes.exponent
+		} else {
+			high = sizes.exponent
+		}
+	}
+	sizes.scale = stateBytes / sizes.getSnapshotBytes(h.tip)
 	return sizes
 }
 
-// getBucketBytes returns the size of b, which holds the share of the state that the transactions of its ledgers change.
 func (s bucketSizes) getBucketBytes(b bucket) float64 {
-	stateBytes := s.stateBytesPerTransaction * s.curve.countThrough(b.to)
-	if stateBytes == 0 {
-		return 0
+	repetitionFactor := math.Pow(max(s.countBetween(b.from, b.to)/referenceTransactions, 1), s.exponent-1)
+	return s.scale * s.sumBetween(b.from, b.to, (*Era).getChangedBytes) * repetitionFactor
+}
+
+// sumStoredBytes returns the size of the buckets that one replica stores.
+func (s bucketSizes) sumStoredBytes() (total float64) {
+	for _, object := range listObjects(chain.Range{First: 1, Last: s.tip}, firstObjectLevel) {
+		total += storedSizeRatio * s.getBucketBytes(getBucket(object))
 	}
-	changedBytes := changedBytesPerTransaction * (s.curve.countThrough(b.to) - s.curve.countThrough(b.from))
-	return s.scale * stateBytes * -math.Expm1(-changedBytes/stateBytes)
+	return total
 }
 
 func (s bucketSizes) getLevelBytes(ledger chain.Sequence, level int) float64 {

@@ -4,30 +4,24 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-const (
-	// cloneObjectSecondsPerGB is the elapsed time to fetch, prove and upload one object, beside the rest of a clone.
-	cloneObjectSecondsPerGB = 43
-	// firstObjectLevel is the first level whose snaps a node stores.
-	firstObjectLevel = 5
-)
+// cloneObjectSecondsPerGB is the elapsed time to fetch, prove and upload one object, beside the rest of a clone.
+const cloneObjectSecondsPerGB = 43
 
 // projectClone projects a clone. A worker fetches each segment, proves it, builds its index and uploads it to every
 // replica. Segments are independent, so no schedule is simulated: the time is the floor, or that of the
 // largest object if it is longer, and a tail. An object is serial work, and starts first.
 func projectClone(p *Parameters) Projection {
-	storedGB, replicas := p.getStoredGB(), float64(p.getReplicas())
-	workerSeconds, storeSeconds := storedGB*p.CloneSecondsPerGB, storedGB*replicas*p.StoreSecondsPerGB
-	projection := p.computeFloor(usage{
-		workerCPU: workerSeconds, workerNetwork: storedGB * replicas * 1e9, sourceBytes: storedGB * 1e9,
-		storeNetwork: storedGB * replicas * 1e9, storeDisk: storedGB * replicas * 1e9, storeCPU: storeSeconds, hostCPU: workerSeconds + storeSeconds,
-	})
-	c := newCosts(p)
+	storedGB := p.getStoredGB()
+	total := p.newSegmentUsage(storedGB*p.CloneSecondsPerGB, 0, storedGB, storedGB)
+	projection, c := p.computeFloor(total), newCosts(p)
 	var largestBytes float64
-	for _, object := range listObjects(chain.Range{First: 1, Last: chain.Sequence(p.Ledgers)}, firstObjectLevel) {
-		largestBytes = max(largestBytes, c.getBucketBytes(object))
+	objects := listObjects(chain.Range{First: 1, Last: c.tip}, firstObjectLevel)
+	for _, object := range objects {
+		largestBytes = max(largestBytes, c.getBucketBytes(getBucket(object)))
 	}
-	tailSeconds := workerSeconds * c.getLastSegmentShare()
+	tailSeconds := c.getReplayUsage(c.getLedgerBeforeLastSegment(), c.tip)[storeDisk] / 1e9 / float64(p.getReplicas()) * p.CloneSecondsPerGB
 	projection.Seconds = p.StartupSeconds + max(projection.FloorSeconds, largestBytes/1e9*cloneObjectSecondsPerGB) + tailSeconds
-	projection.SourceBytes, projection.CoreSeconds = storedGB*1e9, workerSeconds+storeSeconds
+	total[sourceRequests] = float64(p.Ledgers/p.SegmentLedgers) + float64(len(objects))
+	c.addTotals(&projection, total)
 	return projection
 }

@@ -34,6 +34,9 @@ func TestProjectionFollowsTheLimitingResource(t *testing.T) {
 		{"meta or clone sources", 150e9 / 4 * 8 / 10e6, func(p *Parameters) {
 			p.SourceMbit, p.MetaFromLedger, p.Load = 10, 360_001, []scenario.LoadPoint{{0, 100}}
 		}},
+		{"latency of the meta sources", 480_000 * 10.0 / 256 / 16, func(p *Parameters) {
+			p.SourceLatencyMilliseconds, p.Engine, p.Load = 10_000, engine.NameMeta, []scenario.LoadPoint{{0, 100}}
+		}},
 		{"meta or clone sources", storedBytes * 8 / 1000e6, func(p *Parameters) { p.SourceMbit, p.IsClone = 1000, true }},
 		{"worker CPU", storedBytes / 1e9 * 99 / (16 * 2), func(p *Parameters) { p.CloneSecondsPerGB, p.IsClone = 99, true }},
 		{"store CPU", 2 * storedBytes / 1e9 * 99 / (2 * 16), func(p *Parameters) { p.Stores, p.StoreSecondsPerGB, p.IsClone = 2, 99, true }},
@@ -81,7 +84,7 @@ func TestHeadersReduceTheCapacityOfALink(t *testing.T) {
 
 func TestCloneTakesItsFloorOrItsLargestObject(t *testing.T) {
 	p := newTestParameters()
-	p.IsClone, p.SnapshotGB = true, 12
+	p.IsClone, p.SnapshotGB, p.CloneSecondsPerGB = true, 12, 22
 	for storeMbit, isObjectBound := range map[float64]bool{100: false, 1e6: true} {
 		p.StoreMbit, p.StoreDiskMB, p.SourceMbit, p.Workers, p.StoreCores = storeMbit, 1e6, 1e8, MaxWorkers, 1024
 		projection, err := Project(t.Context(), p)
@@ -89,5 +92,65 @@ func TestCloneTakesItsFloorOrItsLargestObject(t *testing.T) {
 		if err != nil || isObjectBound && excessSeconds < 60 || !isObjectBound && excessSeconds > 15 {
 			t.Errorf("StoreMbit %v: expected isObjectBound %v, actual %.0f s above the floor, error %v", storeMbit, isObjectBound, excessSeconds, err)
 		}
+	}
+}
+
+func TestLookupsOutsideThePageCacheReadTheDisks(t *testing.T) {
+	p := newTestParameters()
+	p.StoreDiskIOPS = 100
+	cached, err := Project(t.Context(), p)
+	requireNoError(t, err)
+	p.StoreMemoryGB = 0
+	uncached, err := Project(t.Context(), p)
+	requireNoError(t, err)
+	if cached.ColdLookupShare != 0 || uncached.ColdLookupShare != 1 {
+		t.Errorf("cold shares: expected 0 and 1, actual %v and %v", cached.ColdLookupShare, uncached.ColdLookupShare)
+	}
+	if uncached.Limit != resources[storeReads] || uncached.Seconds < 2*cached.Seconds {
+		t.Fatalf("expected the disks to limit only stores without memory, actual %+v and %+v", cached, uncached)
+	}
+}
+
+func TestContractsComeFromTheLakeAndNotFromTheMirrors(t *testing.T) {
+	p := NewMainnetParameters(MainnetLedgers / 100)
+	p.Workers, p.CrashFraction = 8, 0
+	projection, err := Project(t.Context(), p)
+	requireNoError(t, err)
+	expectNear(t, "mirror bytes without buckets", 64e6*225+660_000*headerBytes, projection.MirrorBytes-projection.MirrorBucketBytes, 0.03)
+	expectNear(t, "source bytes", 46e6*573, projection.SourceBytes, 0.03)
+	expectNear(t, "source requests", 155_426, projection.SourceRequests, 0.03)
+	if share := projection.ZoneBytes / projection.StoredBytes; share < 2.0/3 || share > 1 {
+		t.Errorf("expected two thirds of the uploads and some lookups between three zones, actual %.2f times the stored bytes", share)
+	}
+}
+
+func TestRequiredStoresHoldEveryReplicaInEqualZones(t *testing.T) {
+	const replicaGB = 0.6 + 300 + (300-84.6)/2
+	for _, test := range []struct {
+		diskGB, expectedGB   float64
+		zones, expectedCount int
+	}{
+		{1e6, 2 * replicaGB, 1, 2}, {1e6, 2 * replicaGB, 3, 3}, {200, 2 * replicaGB, 1, 6}, {150, 2 * replicaGB, 3, 9},
+		{50, 2*replicaGB + 300*35/305.0, 1, 22}, // with index shards
+	} {
+		p := newTestParameters()
+		p.StoreDiskGB, p.Zones = test.diskGB, test.zones
+		actual := newCosts(&p).computeStorage()
+		if actual.RequiredStores != test.expectedCount || math.Abs(actual.RequiredBytes/1e9-test.expectedGB) > 0.1 {
+			t.Errorf("%+v: actual %+v", test, actual)
+		}
+	}
+}
+
+func TestCostChargesEachQuantityAtItsPrice(t *testing.T) {
+	p := newTestParameters() // 16 workers of 2 cores, and 16 stores of 16 cores and 2,000 GB
+	p.Prices = Prices{WorkerCoreHour: 1, StoreCoreHour: 2, DiskGBMonth: 0.73, MirrorGB: 3, SourceGB: 5, ZoneGB: 7, MillionRequests: 11}
+	actual := p.computeCost(&Projection{
+		Seconds: 1800, MirrorBytes: 1e9, SourceBytes: 2e9, ZoneBytes: 3e9, MirrorRequests: 1e6, SourceRequests: 3e6,
+		Storage: Storage{RequiredStores: 3},
+	})
+	expected := Cost{Sync: 366, Workers: 16, Stores: 272, Mirrors: 3, Sources: 10, Requests: 44, Zones: 21, Month: 730 * 3 * 34}
+	if *actual != expected {
+		t.Fatalf("expected %+v, actual %+v", expected, *actual)
 	}
 }

@@ -5,7 +5,6 @@
 package model
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -30,6 +29,8 @@ type Parameters struct {
 	Load []scenario.LoadPoint
 	// Upgrades are the protocols, by fraction of the chain.
 	Upgrades []scenario.Upgrade
+	// Eras are in ascending order, and the first has protocol 0.
+	Eras []Era
 	// OperationsPerTransaction converts Load to the unit of the scheduler's estimate.
 	OperationsPerTransaction float64
 	// HeaderGB, TransactionGB and ArchiveGB are the header files, the
@@ -44,6 +45,7 @@ type Parameters struct {
 
 	Engine string
 	// MetaFromLedger, if not zero, is the first ledger that is closed from proven meta and not executed.
+	// Ledgers from protocol 20 are in any case.
 	MetaFromLedger uint32
 	// RemoteLevel is the first level that chunks leave to the stores, or bucketlist.LevelCount for none.
 	RemoteLevel int
@@ -62,10 +64,12 @@ type Parameters struct {
 	SnapshotSecondsPerGB float64
 	// ResidentSecondsPerGB is the CPU time of a worker to get the offers, pools and their owners from the stores, for each GB of state.
 	ResidentSecondsPerGB float64
-	// The CPU time of a store to receive segments, to load a deep bucket, and to compress one into an object.
+	// The CPU time of a store to receive segments, to load or merge a deep bucket, and to compress one into an object.
 	StoreSecondsPerGB, BucketSecondsPerGB, ObjectSecondsPerGB float64
 	// LookupMicroseconds is the CPU time of the stores to answer the lookups of a transaction.
 	LookupMicroseconds float64
+	// ColdLookupMicroseconds is their further CPU time for each entry that is not in the page cache.
+	ColdLookupMicroseconds float64
 	// StartupSeconds is the time from the start of the processes to the first lease.
 	StartupSeconds float64
 
@@ -79,99 +83,25 @@ type Parameters struct {
 	StoreCores       float64
 	StoreMbit        float64
 	StoreDiskMB      float64 // a second
+	// StoreDiskIOPS is the random reads of a store's disk a second, and StoreDiskGB its capacity.
+	StoreDiskIOPS, StoreDiskGB float64
+	StoreMemoryGB              float64
+	// Zones is the number of zones over which the workers and the stores are evenly spread.
+	Zones int
 	// MTUBytes is the largest IP packet on the links of workers and stores.
 	MTUBytes float64
 	// MirrorMbit is the usable bandwidth of each mirror.
 	MirrorMbit []float64
 	// SourceMbit is the bandwidth of all meta or clone sources.
 	SourceMbit float64
+	// A meta source answers after SourceLatencyMilliseconds, and has SourceBatchLedgers in an object.
+	SourceLatencyMilliseconds, SourceBatchLedgers float64
+	// SourceRefetchFraction is the share of its objects that are fetched again because of its faults.
+	SourceRefetchFraction float64
 	// CrashFraction of the workers die, evenly spread over the sync, and restart after RestartSeconds.
 	CrashFraction, RestartSeconds float64
 	SegmentLedgers                uint32
-}
-
-// mixCosts holds what was measured on the generated chains of one mix; see journal/model.md.
-type mixCosts struct {
-	transactionMicroseconds, operationCount, storedArchiveFraction float64
-	// The bytes of one transaction.
-	transactionBytes, archiveBytes, databaseBytes, metaSourceBytes, snapshotBytes float64
-	// accountBytes is the snapshot bytes of one account.
-	accountBytes float64
-}
-
-var (
-	paymentsCosts = mixCosts{42, 1.3, 0.13, 164, 850, 453, 266, 9.4, 77}
-	publicCosts   = mixCosts{58, 2.2, 0.26, 191, 747, 560, 406, 13, 55}
-)
-
-// newMeasuredParameters returns the measured unit costs, and default hardware.
-func newMeasuredParameters(mix *mixCosts) Parameters {
-	return Parameters{
-		Engine: engine.NameReplay, TransactionMicroseconds: mix.transactionMicroseconds, StoredArchiveFraction: mix.storedArchiveFraction,
-		OperationsPerTransaction: mix.operationCount, MetaTransactionMicroseconds: 63, LedgerMicroseconds: 20,
-		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, CloneSecondsPerGB: 22, StartupSeconds: 0.4,
-		ResidentSecondsPerGB: 1.6, BucketSecondsPerGB: 29, ObjectSecondsPerGB: 37, LookupMicroseconds: 5,
-		WorkerCores: 2, WorkerMbit: 10_000, StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200, MTUBytes: 1500, SourceMbit: 80_000,
-		SegmentLedgers: uint32(chain.DefaultSegmentSize),
-	}
-}
-
-// DefaultRemoteLevel is the remote level of a node whose workers are separate processes.
-const DefaultRemoteLevel = 7
-
-// PublicLedgers is the length of the chain for which the public network's sizes are stated.
-const PublicLedgers = 48_000_000
-
-// NewPublicParameters describes Stellar's public network on 256 workers, with six mirrors of 2 Gbit/s of which one is
-// slow and one useless. Meta is as large against the transactions files as in the public mix. The load curve is
-// stretched over ledgers, so the transactions, and with them every size, are proportional to ledgers.
-func NewPublicParameters(ledgers uint32) Parameters {
-	p := newMeasuredParameters(&publicCosts)
-	p.Ledgers, p.Upgrades, p.RemoteLevel = ledgers, scenario.PublicUpgrades, DefaultRemoteLevel
-	p.Load = []scenario.LoadPoint{{0, 0}, {0.2, 0.1}, {0.42, 12}, {0.62, 110}, {0.795, 330}, {0.8, 820}, {0.806, 820}, {0.81, 330}, {1, 320}}
-	p.HeaderGB, p.TransactionGB, p.ArchiveGB, p.SnapshotGB = 60, 8400, 30_000, 12
-	scale := p.TransactionGB / publicCosts.transactionBytes
-	p.DatabaseGB, p.MetaSourceGB = math.Round(scale*publicCosts.databaseBytes), math.Round(scale*publicCosts.metaSourceBytes)
-	for _, sizeGB := range []*float64{&p.HeaderGB, &p.TransactionGB, &p.ArchiveGB, &p.SnapshotGB, &p.DatabaseGB, &p.MetaSourceGB} {
-		*sizeGB *= float64(ledgers) / PublicLedgers
-	}
-	p.Workers, p.Stores, p.MirrorMbit = 256, 16, []float64{2000, 2000, 2000, 2000, 200, 0}
-	p.CrashFraction, p.RestartSeconds = 0.05, 120
-	return p
-}
-
-// unlimitedMbit stands for a mirror without a cap: about what a loopback connection carries.
-const unlimitedMbit = 12_000
-
-// NewScenarioParameters describes a scenario on one machine with hostCores
-// cores. The sizes are those of generated chains.
-func NewScenarioParameters(description *scenario.Scenario, hostCores int) Parameters {
-	mix := &paymentsCosts
-	if description.Chain.Mix == scenario.MixPublic {
-		mix = &publicCosts
-	}
-	p := newMeasuredParameters(mix)
-	p.Ledgers, p.Load = uint32(description.Chain.Ledgers), description.Chain.Load
-	p.Upgrades, p.RemoteLevel = description.Chain.Upgrades, cmp.Or(description.Cluster.RemoteLevel, bucketlist.LevelCount)
-	ledgers, transactions := float64(p.Ledgers), newLoadCurve(&p).countThrough(chain.Sequence(p.Ledgers))
-	p.HeaderGB, p.TransactionGB, p.MetaSourceGB = 151e-9*ledgers, 1e-9*mix.transactionBytes*transactions, 1e-9*mix.metaSourceBytes*transactions
-	p.ArchiveGB, p.DatabaseGB = 1e-9*(215*ledgers+mix.archiveBytes*transactions), 1e-9*(300*ledgers+mix.databaseBytes*transactions)
-	p.SnapshotGB = 1e-9 * (mix.accountBytes*min(float64(description.Chain.Accounts), transactions) + mix.snapshotBytes*transactions)
-	p.Workers, p.Stores, p.HostCores = description.Cluster.Workers, description.Cluster.Stores, float64(hostCores)
-	p.ReplayHours = description.Cluster.EmulatedReplayMillisecondsPerLedger * ledgers / 3.6e6
-	for _, mirror := range description.Mirrors {
-		p.MirrorMbit = append(p.MirrorMbit, mirror.MegabitsPerSecond)
-		if mirror.MegabitsPerSecond == 0 {
-			p.MirrorMbit[len(p.MirrorMbit)-1] = unlimitedMbit
-		}
-	}
-	for _, fault := range description.ProcessFaults {
-		if fault.Role == scenario.RoleWorker {
-			p.CrashFraction += float64(fault.Count) / float64(p.Workers)
-		}
-	}
-	p.CrashFraction, p.RestartSeconds = min(p.CrashFraction, 1), 2
-	return p
+	Prices                        Prices
 }
 
 func (p *Parameters) getReplicas() int {
@@ -227,6 +157,14 @@ func (p *Parameters) Validate() error {
 		{"remote-level", float64(p.RemoteLevel), bucketlist.MinDeepLevel, bucketlist.LevelCount},
 		{"resident-seconds-per-gb", p.ResidentSecondsPerGB, 0, 1e4}, {"lookup-us", p.LookupMicroseconds, 0, 1e7},
 		{"bucket-seconds-per-gb", p.BucketSecondsPerGB, 0.001, 1e4}, {"object-seconds-per-gb", p.ObjectSecondsPerGB, 0.001, 1e4},
+		{"cold-lookup-us", p.ColdLookupMicroseconds, 0, 1e7}, {"zones", float64(p.Zones), 1, MaxStores},
+		{"store-disk-iops", p.StoreDiskIOPS, 1, 1e9}, {"store-disk-gb", p.StoreDiskGB, 1, 1e8}, {"store-memory-gb", p.StoreMemoryGB, 0, 1e6},
+		{"source-latency-ms", p.SourceLatencyMilliseconds, 0, 1e5}, {"source-batch-ledgers", p.SourceBatchLedgers, 1, 1e6},
+		{"source-refetch-fraction", p.SourceRefetchFraction, 0, 100},
+		{"price-worker-core-hour", p.Prices.WorkerCoreHour, 0, 1e9}, {"price-store-core-hour", p.Prices.StoreCoreHour, 0, 1e9},
+		{"price-disk-gb-month", p.Prices.DiskGBMonth, 0, 1e9}, {"price-zone-gb", p.Prices.ZoneGB, 0, 1e9},
+		{"price-mirror-gb", p.Prices.MirrorGB, 0, 1e9}, {"price-source-gb", p.Prices.SourceGB, 0, 1e9},
+		{"price-million-requests", p.Prices.MillionRequests, 0, 1e9},
 		{"mtu-bytes", p.MTUBytes, 576, 65535},
 		{"crash-fraction", p.CrashFraction, 0, 1}, {"restart-seconds", p.RestartSeconds, 0, 1e6},
 		{"segment-ledgers", float64(p.SegmentLedgers), chain.CheckpointLedgers, 4096},

@@ -11,6 +11,7 @@ import (
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -23,8 +24,7 @@ const (
 	fullStepWorkers      = 256
 	minShrunkStepSeconds = 2
 	// maxFloorMultiple ends a simulation that is far above its floor.
-	maxFloorMultiple  = 200
-	headerSampleCount = 256
+	maxFloorMultiple = 200
 )
 
 // Projection is the outcome of a simulated sync. Every figure is projected.
@@ -42,13 +42,30 @@ type Projection struct {
 	Leases           int     `json:"leases"`
 	Workers          int     `json:"workers"`
 	Stores           int     `json:"stores"`
+	// MirrorBucketBytes is the part of MirrorBytes that is buckets.
+	MirrorBucketBytes float64 `json:"mirror_bucket_bytes"`
+	MirrorRequests    float64 `json:"mirror_requests"`
+	SourceRequests    float64 `json:"source_requests"`
+	// ZoneBytes is the traffic between zones, without that of the mirrors and sources.
+	ZoneBytes float64 `json:"zone_bytes"`
+	// ColdLookupShare is the share of the lookups that miss the page cache.
+	ColdLookupShare float64 `json:"cold_lookup_share"`
+	Storage
+	// Cost is nil without prices.
+	Cost *Cost `json:"cost,omitempty"`
 	ChainSizes
 }
 
 type lease struct {
 	protocol.LeaseProgress
-	// start is what the lease does before its next ledger: its start or a rebase. It may be nil.
-	start *task
+	// Before its next ledger, a lease loads its own levels, waits until the stores answer for awaited, and fetches
+	// the resident entries. While it waits, it prepares its input. Each task may be nil.
+	load, preparation, residents *task
+	awaited                      []bucketlist.Position
+	// prepared is the last ledger whose input is prepared, or while preparation runs the last that it can reach.
+	prepared chain.Sequence
+	// requested is the last ledger whose objects and scanned buckets the stores have been asked for.
+	requested chain.Sequence
 	// A shallow lease asks the stores for the deep buckets of baseLedger.
 	isShallow  bool
 	baseLedger chain.Sequence
@@ -78,10 +95,12 @@ type simulation struct {
 	// missingCount is the number of aligned ranges that are not committed.
 	missingCount int
 
-	storeTasks         []*task // that are not done
-	bucketLoads        map[bucket]*task
-	hasObject, hasCopy map[bucket]bool
-	bucketCacheBytes   float64
+	storeTasks  []*task // that are not done
+	bucketLoads map[bucket]*task
+	hasObject   map[bucket]bool
+	scan        evictionScan
+	// bucketCacheBytes is what the stores write to their caches, and mirrorInputBytes what the mirrors send besides buckets.
+	bucketCacheBytes, mirrorInputBytes float64
 }
 
 // Project simulates one sync.
@@ -100,7 +119,8 @@ func Project(ctx context.Context, p Parameters) (Projection, error) {
 	stepSeconds := projection.FloorSeconds / stepsPerFloor
 	stepSeconds = min(stepSeconds, max(stepSeconds*float64(p.Workers)/fullStepWorkers, minShrunkStepSeconds))
 	// After its last ledger, a segment is compressed, uploaded and indexed, in about the time of its execution.
-	tailSeconds := s.getLastSegmentShare() * s.transactionCount * p.TransactionMicroseconds * 1e-6 * float64(p.countChunkSlots()) / p.WorkerCores
+	lastCount := s.countBetween(s.getLedgerBeforeLastSegment(), s.tip)
+	tailSeconds := lastCount * p.TransactionMicroseconds * 1e-6 * float64(p.countChunkSlots()) / p.WorkerCores
 	crashCount, crashed := int(p.CrashFraction*float64(p.Workers)+0.5), 0
 	for step := 0; s.missingCount > 0 || len(s.storeTasks) > 0; step++ {
 		floorMultiple := float64(step) * stepSeconds / projection.FloorSeconds
@@ -116,15 +136,18 @@ func Project(ctx context.Context, p Parameters) (Projection, error) {
 		}
 		projection.Seconds = p.StartupSeconds + float64(step)*stepSeconds + tailSeconds
 	}
-	projection.MirrorBytes, projection.CoreSeconds = s.used[mirrorBytes], s.used[workerCPU]+s.used[storeCPU]
-	projection.SourceBytes, projection.BucketCacheBytes = s.used[sourceBytes], s.bucketCacheBytes
+	s.addTotals(&projection, s.used)
+	projection.MirrorBucketBytes = s.used[mirrorBytes] - s.mirrorInputBytes
+	projection.BucketCacheBytes = s.bucketCacheBytes
+	projection.ColdLookupShare = s.coldShare
 	projection.Leases = s.scheduler.GetCounters().Leases
 	return projection, nil
 }
 
 func newSimulation(p *Parameters) (*simulation, error) {
 	s := &simulation{costs: newCosts(p), size: chain.SegmentSize(p.SegmentLedgers), capacity: p.getCapacity(), workers: map[string]*worker{}, now: time.Unix(0, 0)}
-	s.bucketLoads, s.hasObject, s.hasCopy = map[bucket]*task{}, map[bucket]bool{}, map[bucket]bool{}
+	s.bucketLoads, s.hasObject = map[bucket]*task{}, map[bucket]bool{}
+	s.scan = s.simulateEvictionScan()
 	target := chain.Sequence(p.Ledgers).LastCheckpoint()
 	anchors := new(trust.Anchors)
 	for ledger := target; ledger > 0; ledger = (ledger - 1).LastCheckpoint() {
@@ -135,7 +158,7 @@ func newSimulation(p *Parameters) (*simulation, error) {
 	s.missingCount = s.size.Index(target) + 1
 	s.committed = make([]bool, s.missingCount)
 	s.scheduler = scheduler.New(scheduler.Config{SegmentSize: s.size, ExpectedWorkers: p.Workers, WholeCheckpoints: p.Engine == engine.NameNone, Anchors: anchors})
-	s.scheduler.SetEstimate(s.newEstimate(headerSampleCount))
+	s.scheduler.SetEstimate(s.newEstimate())
 	for i := range p.Workers {
 		w := &worker{name: fmt.Sprintf("%04d", i), cachedBuckets: map[bucket]bool{}}
 		if p.HostCores > 0 && i > 0 {
@@ -150,7 +173,7 @@ func newSimulation(p *Parameters) (*simulation, error) {
 func (p *Parameters) computeFloor(total usage) Projection {
 	capacity := p.getCapacity()
 	projection := Projection{StoredBytes: total[storeDisk], Workers: p.Workers, Stores: p.Stores, ChainSizes: computeChainSizes(*p)}
-	for resource, amount := range total {
+	for resource, amount := range total[:firstUnlimited] {
 		seconds := amount / capacity[resource]
 		if resource < firstShared {
 			seconds /= float64(p.Workers)
@@ -178,15 +201,9 @@ func (s *simulation) abandonStart(w *worker, l *lease) {
 	}
 }
 
-// getDemand returns what t uses a second when no shared resource limits it.
-func (t *task) getDemand() (demand usage) {
-	demand.add(t.amount, 1/t.seconds)
-	return demand
-}
-
 // getSeconds returns the time that a worker needs for an amount when nothing else limits it.
 func (s *simulation) getSeconds(amount usage) float64 {
-	return max(amount[workerCPU]/s.capacity[workerCPU], amount[workerNetwork]/s.capacity[workerNetwork], 1e-12)
+	return max(amount[workerCPU]/s.capacity[workerCPU], amount[workerNetwork]/s.capacity[workerNetwork], amount[workerLatency], 1e-12)
 }
 
 // consumer is a running task, or a lease that replays.
@@ -208,13 +225,13 @@ func (s *simulation) listConsumers(seconds float64) (consumers []consumer) {
 	for _, w := range s.ordered {
 		speed := 1 / float64(max(len(w.leases), s.parameters.countChunkSlots()))
 		for _, l := range w.leases {
-			if l.start.isDone() {
+			if t := l.getRunningTask(); t != nil {
+				consumers = append(consumers, consumer{task: t, demand: t.getDemand(), speed: speed})
+			} else if !l.isStarting() {
 				var demand usage
-				next := s.getReplayUsage(l.Replayed, max(s.findReach(l, l.credit+seconds*speed), min(l.Replayed+1, l.Range.Last)))
+				next := s.getLeaseUsage(l, max(s.findReach(l, l.credit+seconds*speed), min(l.Replayed+1, l.Range.Last)))
 				demand.add(next, 1/s.getSeconds(next))
 				consumers = append(consumers, consumer{lease: l, demand: demand, speed: speed})
-			} else if !l.start.isWaiting() {
-				consumers = append(consumers, consumer{task: l.start, demand: l.start.getDemand(), speed: speed})
 			}
 		}
 	}
@@ -225,7 +242,7 @@ func (s *simulation) listConsumers(seconds float64) (consumers []consumer) {
 // Each is divided max-min fairly, so that a consumer that needs little of it is not slowed.
 func (s *simulation) shareCapacity(consumers []consumer) {
 	rates := make([]float64, len(consumers))
-	for resource := firstShared; resource < len(resources); resource++ {
+	for resource := firstShared; resource < firstUnlimited; resource++ {
 		for i := range consumers {
 			rates[i] = consumers[i].demand[resource] * consumers[i].speed
 		}
@@ -258,6 +275,7 @@ func (s *simulation) step(seconds float64) error {
 			s.advanceTask(c.task, seconds*c.speed)
 		} else {
 			s.advanceLease(c.lease, seconds*c.speed)
+			s.requestAhead(c.lease)
 			s.rebaseIfLarge(c.lease)
 		}
 	}
@@ -272,7 +290,8 @@ func (s *simulation) step(seconds float64) error {
 		}
 		w.leases = slices.DeleteFunc(w.leases, func(l *lease) bool {
 			l.Activity++
-			l.Loading = l.Loading && !l.start.isDone()
+			s.pollStores(l)
+			l.Loading = l.Loading && l.isStarting()
 			if l.Replayed < l.Range.Last {
 				report.Leases = append(report.Leases, l.LeaseProgress)
 				return false
@@ -300,7 +319,7 @@ func (s *simulation) findReach(l *lease, seconds float64) chain.Sequence {
 		last = min(last, s.lastExecuted)
 	}
 	return l.Replayed + chain.Sequence(sort.Search(int(last)-int(l.Replayed), func(extra int) bool {
-		return s.getSeconds(s.getReplayUsage(l.Replayed, l.Replayed+chain.Sequence(extra)+1)) > seconds
+		return s.getSeconds(s.getLeaseUsage(l, l.Replayed+chain.Sequence(extra)+1)) > seconds
 	}))
 }
 
@@ -308,8 +327,9 @@ func (s *simulation) findReach(l *lease, seconds float64) chain.Sequence {
 func (s *simulation) advanceLease(l *lease, seconds float64) {
 	l.credit += seconds
 	reach := s.findReach(l, l.credit)
-	amount := s.getReplayUsage(l.Replayed, reach)
+	amount := s.getLeaseUsage(l, reach)
 	s.used.add(amount, 1)
+	s.mirrorInputBytes += amount[mirrorBytes]
 	if l.credit -= s.getSeconds(amount); reach == s.lastExecuted && reach > l.Replayed {
 		l.credit = 0
 	}

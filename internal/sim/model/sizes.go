@@ -18,7 +18,8 @@ type ChainSizes struct {
 func computeChainSizes(p Parameters) ChainSizes {
 	p.Engine = engine.NameReplay // the chain has a state even if the engine loads none
 	c, tip := newCosts(&p), chain.Sequence(p.Ledgers)
-	sizes := ChainSizes{TransactionCount: c.transactionCount, ArchiveBytes: p.ArchiveGB * 1e9, StateBytes: c.getSnapshotBytes(tip), LevelBytes: []float64{}}
+	sizes := ChainSizes{TransactionCount: c.countThrough(tip), ArchiveBytes: p.ArchiveGB * 1e9, StateBytes: c.getSnapshotBytes(tip)}
+	sizes.LevelBytes = []float64{}
 	for level := 0; sizes.StateBytes > 0 && level < bucketlist.LevelCount && getCurr(tip, level).to > 0; level++ {
 		sizes.LevelBytes = append(sizes.LevelBytes, c.getLevelBytes(tip, level))
 	}

@@ -2,6 +2,7 @@ package model
 
 import (
 	"slices"
+	"sort"
 
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -12,136 +13,180 @@ const (
 	firstStoreSnapLevel = 6
 	// maxOverlayBytes is the compressed size of its own spills at which a shallow chunk moves on to newer deep buckets.
 	maxOverlayBytes = compressionRatio * (256 << 20)
+	// startRequests counts the state files and small buckets of one start.
+	startRequests = 30
+	// lookaheadLedgers is how far ahead of a chunk the stores load its objects and scanned buckets.
+	lookaheadLedgers = 8192
+	// A waiting chunk fetches up to maxPreparedTransactions and verifies their signatures.
+	// That takes preparationShare of their CPU time, and saves savedShare of it later.
+	maxPreparedTransactions      = 550_000
+	preparationShare, savedShare = 0.25, 0.18
 )
 
-// task is work on one core of a store, or the start of a chunk. It begins when all tasks in after are done.
-type task struct {
-	amount usage
-	// seconds is its duration when no shared resource limits it, and remainingShare the part that is not done.
-	seconds, remainingShare float64
-	after                   []*task
+func (l *lease) isStarting() bool {
+	return !l.load.isDone() || len(l.awaited) > 0 || !l.residents.isDone()
 }
 
-func newTask(amount usage, seconds float64, after ...*task) *task {
-	return &task{amount: amount, seconds: max(seconds, 1e-12), remainingShare: 1, after: after}
-}
-
-func (t *task) isDone() bool { return t == nil || t.remainingShare == 0 }
-
-func (t *task) isWaiting() bool {
-	return slices.ContainsFunc(t.after, func(other *task) bool { return !other.isDone() })
-}
-
-// advanceTask runs t for the given time at its own speed.
-func (s *simulation) advanceTask(t *task, seconds float64) {
-	share := min(t.remainingShare, seconds/t.seconds)
-	s.used.add(t.amount, share)
-	t.remainingShare -= share
-}
-
-// addStoreTask starts a task that has one core of a store.
-func (s *simulation) addStoreTask(amount usage, after ...*task) *task {
-	amount[hostCPU] = amount[storeCPU]
-	t := newTask(amount, amount[storeCPU], after...)
-	s.storeTasks = append(s.storeTasks, t)
+// getRunningTask returns the part of its start on which l works, or nil.
+func (l *lease) getRunningTask() *task {
+	t := l.residents
+	switch {
+	case !l.load.isDone():
+		t = l.load
+	case len(l.awaited) > 0:
+		t = l.preparation
+	}
+	if t.isDone() || t.isWaiting() {
+		return nil
+	}
 	return t
 }
 
-// requestBucket returns the task in which a store fetches, checks and indexes b, which happens once. It is nil for an empty bucket.
-func (s *simulation) requestBucket(b bucket) *task {
-	sizeBytes := s.getBucketBytes(b)
-	if s.bucketLoads[b] == nil && sizeBytes > 0 {
-		s.bucketLoads[b] = s.addStoreTask(usage{
-			mirrorBytes: sizeBytes, storeNetwork: sizeBytes, storeDisk: sizeBytes / compressionRatio, storeCPU: sizeBytes / 1e9 * s.parameters.BucketSecondsPerGB,
-		})
-		s.bucketCacheBytes += sizeBytes / compressionRatio
-	}
-	return s.bucketLoads[b]
-}
-
-// requestLookupBucket is requestBucket for a bucket that answers lookups. A second store then copies it, for which nothing waits.
-func (s *simulation) requestLookupBucket(b bucket) *task {
-	load := s.requestBucket(b)
-	if load != nil && s.parameters.getReplicas() > 1 && !s.hasCopy[b] {
-		cachedBytes := s.getBucketBytes(b) / compressionRatio
-		s.addStoreTask(usage{
-			storeNetwork: cachedBytes, storeEgress: cachedBytes, storeDisk: cachedBytes, storeCPU: cachedBytes / 1e9 * s.parameters.StoreSecondsPerGB,
-		}, load)
-		s.hasCopy[b], s.bucketCacheBytes = true, s.bucketCacheBytes+cachedBytes
-	}
-	return load
-}
-
-// requestObjects has the stores load and compress the deep buckets that the segments of ledgers hold.
-// The cost of storing the results is part of the cost of the ledgers.
-func (s *simulation) requestObjects(ledgers chain.Range) {
-	for _, b := range listObjects(ledgers, s.parameters.RemoteLevel) {
-		if !s.hasObject[b] {
-			s.hasObject[b] = true
-			s.addStoreTask(usage{storeCPU: s.getBucketBytes(b) / 1e9 * s.parameters.ObjectSecondsPerGB}, s.requestBucket(b))
-		}
-	}
-}
-
-// newWorkerTask returns a task of a worker.
-func (s *simulation) newWorkerTask(amount usage, after []*task) *task {
-	amount[hostCPU] = amount[workerCPU] + amount[storeCPU]
+func (s *simulation) newWorkerTask(amount usage, after ...*task) *task {
 	return newTask(amount, s.getSeconds(amount), after...)
-}
-
-// newShallowStart returns the start of a chunk after checkpoint that leaves the deep levels to the stores. It waits for
-// their buckets, loads shallowBytes of small levels, and asks for the resident entries: the offers, pools and their owners.
-func (s *simulation) newShallowStart(checkpoint chain.Sequence, shallowBytes float64) *task {
-	p := s.parameters
-	var loads []*task
-	for _, b := range listLookupBuckets(checkpoint, p.RemoteLevel) {
-		loads = append(loads, s.requestLookupBucket(b))
-	}
-	cpuSeconds := (shallowBytes*p.SnapshotSecondsPerGB + s.getSnapshotBytes(checkpoint)*p.ResidentSecondsPerGB) / 1e9
-	return s.newWorkerTask(usage{workerCPU: cpuSeconds, workerNetwork: shallowBytes, mirrorBytes: shallowBytes}, loads)
-}
-
-// newWholeStart returns the start of a chunk that loads every bucket of the snapshot at checkpoint that is not in cached, and adds them to it.
-func (s *simulation) newWholeStart(checkpoint chain.Sequence, cached map[bucket]bool) *task {
-	p := s.parameters
-	var amount usage
-	var loads []*task
-	for level := range bucketlist.LevelCount {
-		for index, b := range []bucket{getCurr(checkpoint, level), getSnap(checkpoint, level)} {
-			if cached[b] {
-				continue
-			}
-			cached[b] = true
-			sizeGB := s.getBucketBytes(b) / 1e9
-			amount.add(usage{workerCPU: p.SnapshotSecondsPerGB, workerNetwork: 1e9}, sizeGB)
-			if isSnap := index == 1; isSnap && level >= firstStoreSnapLevel && p.HostCores == 0 {
-				loads = append(loads, s.requestBucket(b))
-				amount.add(usage{storeEgress: 1e9, storeCPU: p.StoreSecondsPerGB}, sizeGB)
-			} else {
-				amount[mirrorBytes] += sizeGB * 1e9
-			}
-		}
-	}
-	return s.newWorkerTask(amount, loads)
 }
 
 // startChunk gives a new lease of w its start, unless w has retained the state before it.
 func (s *simulation) startChunk(w *worker, l *lease) {
 	before := l.Range.First - 1
-	l.isShallow, l.baseLedger = s.shallow.Contains(before), before
-	if l.isShallow {
-		s.requestObjects(l.Range)
-	}
+	l.isShallow, l.baseLedger, l.requested = s.shallow.Contains(before), before, before
 	switch {
 	case before == w.retainedLedger:
 	case l.isShallow:
-		l.start = s.newShallowStart(before, s.getShallowBytes(before, s.parameters.RemoteLevel))
+		s.startShallowChunk(l)
 	default:
-		l.start = s.newWholeStart(before, w.cachedBuckets)
+		l.load = s.newWholeLoad(before, w.cachedBuckets)
 	}
-	if l.start != nil {
-		l.Loading, l.HasUnusualStart = true, l.isShallow && l.start.isWaiting()
+	s.requestAhead(l)
+	l.Loading = l.isStarting()
+	l.HasUnusualStart = len(l.awaited) > 0
+}
+
+// startShallowChunk has l load the small levels, and leave the others to the stores.
+func (s *simulation) startShallowChunk(l *lease) {
+	shallowBytes := s.getShallowBytes(l.Replayed, s.parameters.RemoteLevel)
+	amount := usage{workerCPU: shallowBytes / 1e9 * s.parameters.SnapshotSecondsPerGB, workerNetwork: shallowBytes}
+	amount[mirrorRequests] = startRequests
+	amount.add(newMirrorUsage(shallowBytes), 1)
+	l.load = s.newWorkerTask(amount)
+	if s.openDeepBuckets(l); len(l.awaited) == 0 {
+		return
 	}
+	l.prepared = l.Replayed + chain.Sequence(sort.Search(int(min(l.Range.Last, s.lastExecuted))-int(l.Replayed), func(extra int) bool {
+		return s.countBetween(l.Replayed, l.Replayed+chain.Sequence(extra)) > maxPreparedTransactions
+	}))
+	if l.prepared > l.Replayed {
+		l.preparation = s.newWorkerTask(s.getPreparedUsage(l.Replayed, l.prepared, preparationShare))
+	}
+}
+
+// getPreparedUsage returns the input of the ledgers after from, through to, and cpuShare of the CPU time of their transactions.
+func (s *simulation) getPreparedUsage(from, to chain.Sequence, cpuShare float64) usage {
+	cpuSeconds := cpuShare * s.countBetween(from, to) * s.parameters.TransactionMicroseconds * 1e-6
+	if s.parameters.ReplayHours > 0 {
+		cpuSeconds = 0
+	}
+	return usage{workerCPU: cpuSeconds, hostCPU: cpuSeconds, mirrorBytes: s.getReplayUsage(from, to)[mirrorBytes]}
+}
+
+// getLeaseUsage returns the cost of the next ledgers of l, through last.
+func (s *simulation) getLeaseUsage(l *lease, last chain.Sequence) usage {
+	amount := s.getReplayUsage(l.Replayed, last)
+	if l.Replayed < l.prepared {
+		amount.add(s.getPreparedUsage(l.Replayed, min(last, l.prepared), savedShare), -1)
+	}
+	return amount
+}
+
+// openDeepBuckets has l wait for the deep buckets of its present ledger. A chunk
+// that executes then asks them for the resident entries: the offers, pools and their owners.
+func (s *simulation) openDeepBuckets(l *lease) {
+	p, checkpoint := s.parameters, l.Replayed.LastCheckpoint()
+	l.baseLedger = l.Replayed
+	l.awaited = bucketlist.ListDeepParts(checkpoint, p.RemoteLevel)
+	for _, position := range l.awaited {
+		s.requestBucket(position)
+	}
+	var amount usage
+	if l.Replayed < s.lastExecuted {
+		amount[workerCPU] = s.getSnapshotBytes(checkpoint) / 1e9 * p.ResidentSecondsPerGB
+	}
+	var scanLoads []*task // No smaller bucket can answer for the scanned one.
+	for _, position := range s.scan.listDeepBuckets(checkpoint, checkpoint, p.RemoteLevel) {
+		scanLoads = append(scanLoads, s.requestBucket(position))
+	}
+	l.residents = s.newWorkerTask(amount, scanLoads...)
+	s.pollStores(l)
+}
+
+// pollStores ends the wait of l, and with it the preparation, once the stores can answer.
+func (s *simulation) pollStores(l *lease) {
+	if len(l.awaited) == 0 || !s.requestParts(l.awaited) {
+		return
+	}
+	l.awaited = nil
+	if l.preparation != nil {
+		doneShare := 1 - l.preparation.remainingShare
+		s.mirrorInputBytes += doneShare * l.preparation.amount[mirrorBytes]
+		l.prepared = l.Replayed + chain.Sequence(doneShare*float64(l.prepared-l.Replayed))
+		l.preparation = nil
+	}
+}
+
+// requestParts has the stores load parts, and reports whether they can answer. Once the
+// small parts have loaded, it also requests the inputs of each large snap, which can answer for it.
+func (s *simulation) requestParts(parts []bucketlist.Position) (isUsable bool) {
+	level := s.parameters.RemoteLevel
+	loading := slices.DeleteFunc(slices.Clone(parts), func(part bucketlist.Position) bool { return s.requestBucket(part).isDone() })
+	if slices.ContainsFunc(loading, func(part bucketlist.Position) bool { return !part.HasLookupInputs(level) }) {
+		return false
+	}
+	isUsable = true
+	for _, part := range loading {
+		if !s.requestParts(part.ListLookupInputs(level)) {
+			isUsable = false
+		}
+	}
+	return isUsable
+}
+
+// requestAhead has the stores load the objects and the scanned buckets of the next ledgers of l.
+func (s *simulation) requestAhead(l *lease) {
+	ledgers := chain.Range{First: l.requested + 1, Last: min(l.Replayed+lookaheadLedgers, l.Range.Last)}
+	if !l.isShallow || ledgers.First > ledgers.Last {
+		return
+	}
+	l.requested = ledgers.Last
+	s.requestObjects(ledgers)
+	for _, position := range s.scan.listDeepBuckets(ledgers.First, ledgers.Last, s.parameters.RemoteLevel) {
+		s.requestBucket(position)
+	}
+}
+
+// newWholeLoad returns the load of every bucket of the snapshot at checkpoint that is not in cached, and adds them to it.
+func (s *simulation) newWholeLoad(checkpoint chain.Sequence, cached map[bucket]bool) *task {
+	p := s.parameters
+	var amount usage
+	var loads []*task
+	for level := range bucketlist.LevelCount {
+		for _, isCurr := range []bool{true, false} {
+			position := newPosition(checkpoint, level, isCurr)
+			b := getBucket(position)
+			sizeBytes := s.getBucketBytes(b)
+			if cached[b] || sizeBytes == 0 {
+				continue
+			}
+			cached[b] = true
+			amount.add(usage{workerCPU: p.SnapshotSecondsPerGB / 1e9, workerNetwork: 1}, sizeBytes)
+			if !isCurr && level >= firstStoreSnapLevel && p.HostCores == 0 {
+				loads = append(loads, s.requestBucket(position))
+				amount.add(usage{storeEgress: 1, internalBytes: 1, storeCPU: p.StoreSecondsPerGB / 1e9}, sizeBytes)
+			} else {
+				amount.add(newMirrorUsage(sizeBytes), 1)
+			}
+		}
+	}
+	return s.newWorkerTask(amount, loads...)
 }
 
 // rebaseIfLarge moves a shallow lease to the deep buckets of its present ledger once its own spills exceed maxOverlayBytes.
@@ -151,6 +196,6 @@ func (s *simulation) rebaseIfLarge(l *lease) {
 	}
 	level := s.parameters.RemoteLevel - 1
 	if s.getBucketBytes(bucket{getSnap(l.baseLedger, level).to, getSnap(l.Replayed, level).from}) > maxOverlayBytes {
-		l.baseLedger, l.start = l.Replayed, s.newShallowStart(l.Replayed.LastCheckpoint(), 0)
+		s.openDeepBuckets(l)
 	}
 }
