@@ -154,3 +154,11 @@ migration have about 1,500.
 
 With one store and one coordinator, a read-only store blocks every commit, also that of `store add`. A cold start could give the only vote to the coordinator.
 That was rejected, because a watermark would then be on one disk, and `member remove --lost` of one member could remove a majority.
+
+## Two first cold starts
+
+One run of the real campaign, at a load of 300, ended with a coordinator that refused its own directory. Two coordinators had each completed the first cold start. The second sealed the first before
+that one's new State was on its disk, so it saw no instance ID and drew another. The first State then reached the disk, and its ID never matched again.
+
+The mistake was to treat a value of an uncommitted State as permanent. An ID now binds a member only once a coordinator has led the node, which happens after a quorum has written it.
+Deriving the ID from the sealed processes would have made the two draws equal, but not if a store restarts between them.

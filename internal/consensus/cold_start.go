@@ -124,16 +124,17 @@ func (r *round) buildState(instanceID string) *State {
 	state := &State{Position: Position{Generation: r.ballot.Generation, Term: firstTerm, Index: 1}, Record: newest.Record}
 	state.ForgottenStores = newest.ForgottenStores
 	record := &state.Record
+	record.InstanceID = newest.Record.GetSettledInstanceID()
 	for _, sealed := range r.sealed {
 		other := &sealed.state.Record
-		record.InstanceID = cmp.Or(record.InstanceID, other.InstanceID)
+		record.InstanceID = cmp.Or(record.InstanceID, other.GetSettledInstanceID())
 		record.Identity = cmp.Or(record.Identity, other.Identity)
 		// The positions of migrated directories do not order their watermarks.
 		if other.Watermark.Ledger > record.Watermark.Ledger {
 			record.Watermark = other.Watermark
 		}
 	}
-	record.InstanceID = cmp.Or(record.InstanceID, instanceID)
+	record.InstanceID = cmp.Or(record.InstanceID, newest.Record.InstanceID, instanceID)
 	record.Stores = r.roster.listStores(newest)
 	for _, lost := range r.roster.listUnheard(r.sealed) {
 		if lost.Role == RoleStore {

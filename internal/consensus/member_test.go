@@ -363,6 +363,29 @@ func TestDirectoryOfAnotherInstanceIsRefusedAndUnchanged(t *testing.T) {
 	})
 }
 
+// Two coordinators can each complete the first cold start, if the second seals the first before its State is on disk.
+func TestInstanceIDOfASupersededFirstColdStartBindsNoMember(t *testing.T) {
+	for _, name := range []string{"c1", "s1"} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(c *testCluster) {
+				c.setWatermark("c0", 5)
+				expected := c.hosts["s0"].readDisk().Record.InstanceID
+				for _, restarted := range [][]string{{name}, c.listAll()} {
+					c.kill(restarted...)
+					superseded := State{Position: Position{Generation: 1, Term: firstTerm, Index: 1}}
+					superseded.Record.InstanceID = "superseded"
+					c.hosts[name].writeDisk(superseded)
+					c.start(restarted...)
+					c.expectWatermark(5, 5*time.Second, c.listAll()...)
+					if record, err := c.read(name, time.Second); err != nil || record.InstanceID != expected {
+						c.t.Fatalf("expected the instance ID %q, actual record %+v and error %v", expected, record, err)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestProcessWithAnotherNodeIDIsNamed(t *testing.T) {
 	runCluster(t, 1, 1, func(c *testCluster) {
 		c.hosts["s0"].nodeID = "other"

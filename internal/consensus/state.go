@@ -135,7 +135,9 @@ type lineage struct {
 	Identity   protocol.Identity
 }
 
-func (s *State) getLineage() lineage { return lineage{s.Record.InstanceID, s.Record.Identity} }
+func (s *State) getLineage() lineage {
+	return lineage{s.Record.GetSettledInstanceID(), s.Record.Identity}
+}
 
 // checkMatch returns an error if other belongs to another node. A part that is not set yet matches any value.
 func (l lineage) checkMatch(other lineage) error {

@@ -65,8 +65,8 @@ func (r *Reader) ListLikelyHolders(index int) (ranked []protocol.Member) {
 	return members
 }
 
-// GetInstanceID returns that of the latest record, or "".
-func (r *Reader) GetInstanceID() string { return r.record.Load().InstanceID }
+// GetInstanceID returns the settled one of the latest record, or "".
+func (r *Reader) GetInstanceID() string { return r.record.Load().GetSettledInstanceID() }
 
 // getNodeID distinguishes nodes, whose stores refuse each other's requests.
 func (r *Reader) getNodeID() string { return r.options.NodeID + "/" + r.GetInstanceID() }

@@ -96,3 +96,12 @@ type RecordedGroup struct {
 	Stores []int `json:"S"`
 	Weight int   `json:"W"`
 }
+
+// GetSettledInstanceID returns InstanceID, or "" while no coordinator has led the node. Until then the record may come from a first
+// cold start that another one superseded, and its ID must not make a member a stranger. A migrated record may have only a watermark.
+func (r *Record) GetSettledInstanceID() string {
+	if r.Epoch == 0 && r.Watermark.Ledger == 0 {
+		return ""
+	}
+	return r.InstanceID
+}
