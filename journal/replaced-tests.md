@@ -119,3 +119,8 @@ A model that wrote none of these changes read each diff. "Planted" means that th
 | `TestBucketIsStoredUnlessItFollowsFromProvenMeta` | One ledger without changes now gives a patch | As strict: it still round-trips that case, and a second case still needs a stored bucket |
 | `TestProvenanceIsStoredAndReplaceable` | A copy keeps its version, from 2 on | Right: its blocks are unchanged, and a store must still convert it |
 | `TestBackupRestoresAnObjectThatAKilledRunHasAdded` | Its precondition compares the count of files just before the deletion | Stricter: the earlier count was of another state |
+
+## History pages that end by time
+
+The check of a history page over many ledgers took a page with fewer rows than its limit as complete. The API also ends a page after 5 s, with a cursor, and a real run behind a partition did that.
+The check now takes the page as complete up to its cursor, or to the end if it has none. That is stricter for a full page without a cursor.

@@ -193,7 +193,8 @@ func (r *benchmarkRequest) sendAndDecode(c client, ctx context.Context) *Operati
 		operation.Claims = slices.DeleteFunc(operation.Claims, func(claim Claim) bool { return claim.Subject == subjectContentDigest })
 		return operation
 	case kindAccountHistory:
-		return c.getHistoryPage(ctx, r.path, r.sample, unbounded, benchmarkPageHistory)
+		operation, _ := c.getHistoryPage(ctx, r.path, r.sample, unbounded, benchmarkPageHistory)
+		return operation
 	case kindArchiveFile:
 		return c.getArchiveFile(ctx, strings.TrimPrefix(r.path, "/archive/"), r.sample.ledger.Checkpoint())
 	default:

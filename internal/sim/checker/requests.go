@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/stellar/go-stellar-sdk/toid"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
@@ -175,7 +176,9 @@ func newAccountClaim(ledger chain.Sequence, address string, data []byte, lastMod
 // getAccountHistory lists the transactions of sample's source account in its ledger, which must include it once.
 func (c client) getAccountHistory(ctx context.Context, sample transactionSample) *Operation {
 	const limit = 200
-	return c.getHistoryPage(ctx, fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&to=%[2]d&limit=%d", sample.source, sample.ledger, limit), sample, sample.ledger, limit)
+	path := fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&to=%[2]d&limit=%d", sample.source, sample.ledger, limit)
+	operation, _ := c.getHistoryPage(ctx, path, sample, sample.ledger, limit)
+	return operation
 }
 
 // getLaterHistory lists the first transactions of an account from the ledger of samples[0] to last, which is synced. Unlike a
@@ -183,16 +186,13 @@ func (c client) getAccountHistory(ctx context.Context, sample transactionSample)
 func (c client) getLaterHistory(ctx context.Context, samples []transactionSample, last chain.Sequence) *Operation {
 	const limit = 10
 	path := fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&to=%d&limit=%d", samples[0].source, samples[0].ledger, last, limit)
-	operation := c.getHistoryPage(ctx, path, samples[0], last, limit)
+	operation, completeLedger := c.getHistoryPage(ctx, path, samples[0], last, limit)
 	if operation.Outcome != OutcomeOK {
 		return operation
 	}
-	if len(operation.Claims) == limit { // The page may end within its last ledger.
-		last = operation.Claims[limit-1].Ledger - 1
-	}
 	for _, sample := range samples {
 		isListed := slices.ContainsFunc(operation.Claims, func(claim Claim) bool { return claim.Key == sample.hash.String() })
-		if sample.ledger <= last && !isListed {
+		if sample.ledger <= completeLedger && !isListed {
 			operation.setDefect(ViolationGap, "transaction %s of ledger %d is not listed", sample.hash, sample.ledger)
 		}
 	}
@@ -200,13 +200,17 @@ func (c client) getLaterHistory(ctx context.Context, samples []transactionSample
 }
 
 // getHistoryPage requests path, which lists up to limit transactions of sample's source account from its ledger to last.
-func (c client) getHistoryPage(ctx context.Context, path string, sample transactionSample, last chain.Sequence, limit int) *Operation {
+// The page claims to omit nothing up to completeLedger: a client that follows its cursor never sees those ledgers again.
+func (c client) getHistoryPage(
+	ctx context.Context, path string, sample transactionSample, last chain.Sequence, limit int,
+) (_ *Operation, completeLedger chain.Sequence) {
 	var reply struct {
 		Transactions []struct {
 			Hash     chain.Hash     `json:"hash"`
 			Ledger   chain.Sequence `json:"ledger"`
 			Envelope []byte         `json:"envelope_xdr"`
 		} `json:"transactions"`
+		NextCursor int64 `json:"next_cursor,string"`
 	}
 	operation := c.sendJSON(ctx, kindAccountHistory, path, nil, &reply)
 	switch operation.Outcome {
@@ -231,7 +235,14 @@ func (c client) getHistoryPage(ctx context.Context, path string, sample transact
 			operation.setDefect(ViolationGap, "transaction %s is not listed", sample.hash)
 		}
 	}
-	return operation
+	switch cursor := toid.Parse(reply.NextCursor); {
+	case reply.NextCursor == 0:
+		return operation, last
+	case cursor.TransactionOrder == toid.TransactionMask: // The page has ended by time, after that ledger.
+		return operation, chain.Sequence(cursor.LedgerSequence)
+	default:
+		return operation, chain.Sequence(cursor.LedgerSequence) - 1
+	}
 }
 
 // getArchiveFile reads a file that the archive has from checkpoint on.
