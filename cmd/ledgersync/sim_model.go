@@ -45,6 +45,9 @@ below describe 48M classic ledgers with an archive of 30 TB, on 256 workers and 
 			if err := parameters.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
+			if preset != "" && !command.Flags().Changed("stored-archive-fraction") { // It follows the flags of the other sizes.
+				parameters.DeriveStoredArchiveFraction()
+			}
 			var projection model.Projection
 			if deadline > 0 {
 				projection, err = model.FindLeastHardware(command.Context(), parameters, deadline)

@@ -65,6 +65,9 @@ func TestSimModelFlagsOverrideThePreset(t *testing.T) {
 	if math.Abs(base.TransactionCount/110e6-1) > 0.01 || base.Stores != 32 || base.ZoneBytes == 0 || base.Cost != nil {
 		t.Errorf("expected a hundredth of the public network on 32 stores in zones, without a cost, actual %+v", base)
 	}
+	if smaller := runSimModel(t, append(arguments, "--snapshot-gb", "0.06")...); smaller.ReplicaBytes >= base.ReplicaBytes {
+		t.Errorf("expected a smaller state to store less than %.0f bytes, actual %.0f", base.ReplicaBytes, smaller.ReplicaBytes)
+	}
 	changed := runSimModel(t, append(arguments, "--zones", "1", "--source-batch-ledgers", "10", "--price-source-gb", "2")...)
 	if changed.ZoneBytes != 0 || changed.SourceRequests > base.SourceRequests/9 || changed.Cost.Sync != changed.SourceBytes/1e9*2 {
 		t.Errorf("expected no traffic between zones, a tenth of the requests and a cost of 2 a GB, actual %+v, %+v", changed, changed.Cost)

@@ -154,3 +154,10 @@ func TestCostChargesEachQuantityAtItsPrice(t *testing.T) {
 		t.Fatalf("expected %+v, actual %+v", expected, *actual)
 	}
 }
+
+func TestChainWithFewerSegmentsThanWorkersIsProjected(t *testing.T) {
+	projection, err := Project(t.Context(), NewMainnetParameters(200))
+	if err != nil || projection.Seconds > 60 {
+		t.Fatalf("expected a sync of under a minute, actual %.0f s, error %v", projection.Seconds, err)
+	}
+}

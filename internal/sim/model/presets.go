@@ -97,13 +97,20 @@ func NewMainnetParameters(ledgers uint32) Parameters {
 	if ledgers < scenario.MinLedgers || ledgers > scenario.MaxLedgers {
 		return p // Validate refuses it.
 	}
-	h := p.setSizesFromEras()
+	p.setSizesFromEras()
 	p.ArchiveGB, p.SnapshotGB = p.HeaderGB+p.TransactionGB/transactionShare, stateGB*float64(ledgers)/MainnetLedgers
-	p.StoredArchiveFraction = newBucketSizes(&p, h).sumStoredBytes() / 1e9 / (p.ArchiveGB - p.HeaderGB - p.TransactionGB)
+	p.DeriveStoredArchiveFraction()
 	p.Workers, p.Stores, p.Zones = 512, 32, 3
 	p.MirrorMbit, p.SourceMbit = []float64{2000, 2000, 2000, 2000}, 20_000
 	p.CrashFraction, p.RestartSeconds = 0.05, 120
 	return p
+}
+
+// DeriveStoredArchiveFraction sets p.StoredArchiveFraction from the sizes of the buckets that a node stores. p.Ledgers must be valid.
+func (p *Parameters) DeriveStoredArchiveFraction() {
+	if otherGB := p.ArchiveGB - p.HeaderGB - p.TransactionGB; otherGB > 0 {
+		p.StoredArchiveFraction = min(newBucketSizes(p, newHistory(p)).sumStoredBytes()/1e9/otherGB, 1)
+	}
 }
 
 // setSizesFromEras sets the totals that follow from p.Eras and the load.

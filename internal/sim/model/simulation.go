@@ -116,16 +116,18 @@ func Project(ctx context.Context, p Parameters) (Projection, error) {
 		return Projection{}, err
 	}
 	projection := p.computeFloor(s.getReplayUsage(0, chain.Sequence(p.Ledgers)))
-	stepSeconds := projection.FloorSeconds / stepsPerFloor
+	// One worker closes a whole segment, which in a short chain takes longer than the floor.
+	leastSeconds := max(projection.FloorSeconds, s.getSeconds(s.getReplayUsage(s.getLedgerBeforeLastSegment(), s.tip)))
+	stepSeconds := leastSeconds / stepsPerFloor
 	stepSeconds = min(stepSeconds, max(stepSeconds*float64(p.Workers)/fullStepWorkers, minShrunkStepSeconds))
 	// After its last ledger, a segment is compressed, uploaded and indexed, in about the time of its execution.
 	lastCount := s.countBetween(s.getLedgerBeforeLastSegment(), s.tip)
 	tailSeconds := lastCount * p.TransactionMicroseconds * 1e-6 * float64(p.countChunkSlots()) / p.WorkerCores
 	crashCount, crashed := int(p.CrashFraction*float64(p.Workers)+0.5), 0
 	for step := 0; s.missingCount > 0 || len(s.storeTasks) > 0; step++ {
-		floorMultiple := float64(step) * stepSeconds / projection.FloorSeconds
+		floorMultiple := float64(step) * stepSeconds / leastSeconds
 		if floorMultiple > maxFloorMultiple {
-			return Projection{}, fmt.Errorf("the sync takes over %d times its floor of %.0f s", maxFloorMultiple, projection.FloorSeconds)
+			return Projection{}, fmt.Errorf("the sync takes over %d times its floor of %.0f s", maxFloorMultiple, leastSeconds)
 		}
 		if crashed < crashCount && floorMultiple >= float64(crashed+1)/float64(crashCount+1) {
 			s.crashWorker(s.ordered[crashed*p.Workers/crashCount])
