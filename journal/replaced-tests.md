@@ -124,3 +124,17 @@ A model that wrote none of these changes read each diff. "Planted" means that th
 
 The check of a history page over many ledgers took a page with fewer rows than its limit as complete. The API also ends a page after 5 s, with a cursor, and a real run behind a partition did that.
 The check now takes the page as complete up to its cursor, or to the end if it has none. That is stricter for a full page without a cursor.
+
+## Shallow meta chunks, served buckets and prepared input
+
+| Change | Verdict |
+|---|---|
+| The `deep_bucket` fault also claims that the merge has shadows | As strict. The file is still bad on every mirror, and the claim only keeps a store from merging it. Both scenarios still require a fallback, and had 7 and 13 |
+| `TestShallowChunkCrossesIntoProtocol20` expects no fallback instead of one at the upgrade | Right for the new promise, with the same checks of methods and archive. It no longer shows that one chunk spans the upgrade; `TestShallowSession` does |
+| `TestPrefetchedReadsAreNoMisses` also announces each key of contract data | As strict: those keys are new in the fixture, and it still allows exactly one miss |
+| One of four sessions of `TestShallowListEqualsWholeList` skipped the resident entries | Looser: it was the only one that rebased with them in memory. It now runs both ways |
+| Flipped bits and wrong pages of a served bucket cover only the records | As strict: the file has no index any more, and the record count is still 256. Stricter in that INIT and LIVE must now be told apart |
+| A copied object is compared with the MinLZ stream instead of the gzip file | As strict: still byte for byte, with its size |
+| The scan of records is grouped by short and hashed selectors | As strict: the whole answer is still compared |
+| Deep buckets are measured by `MeasureIfNewer` instead of described | As strict for the scan, at four versions |
+| The worker's fixture, the reservation test and `TestCapIsDividedByDemand` | The fixture checks one more budget, and the second only names its budget. The third has exact values for a smaller idle share |
