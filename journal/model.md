@@ -201,7 +201,7 @@ A bucket is now a power of its transaction count, through two points: the net ch
 | `public-cluster.json`: GB of distinct buckets that the stores load | 26.3 | 24.8 |
 | Its GB from the mirrors | 47.7 | 47.5 |
 
-Stored buckets thus take about 105 bytes a transaction on the real network, where `ledger-codec.md` assumed 60.
+Stored buckets thus take about 100 bytes a transaction on the real network, where `ledger-codec.md` assumed 60.
 
 ### Unit costs
 
@@ -234,3 +234,25 @@ On the same machines: **95 s**, 47 GB from the mirrors, 39.5 GB from the lakes, 
 
 It is not wholly blind. Before it was recorded, the author was told that a first run had reached only 45% after 145 s, because lookups of contract data saturated three stores, and that this was being fixed as a defect.
 No file of that run was read, and no constant follows from it. The model spreads lookups evenly over the stores, so it would have missed that run by a factor of three. The prediction is for the runs after the fix.
+
+### What limits the public network
+
+The preset gives 49.8 minutes, where the mirrors need 24 for the transactions and 38 for all of their 2.28 TB. By intervals of the simulation:
+
+| Minutes | Mirrors | Lake | Chunks that wait for the stores, of 512 |
+|---|---|---|---|
+| 0 to 8 | Full | Idle | Nearly all |
+| 8 to 26 | Full | Idle | 420, falling to 260 |
+| 26 to 36 | Full | 10% to 90% | 250, falling to 30 |
+| 36 to 50 | Half, then idle | Full | Under 10 |
+
+The chunks from protocol 20 wait for a `curr` of level 10 of 8 to 11 GB, which gets the same share of the mirrors as each running chunk. If those loads went first, the lake's 18 minutes would overlap the mirrors' 38. That was not built.
+The product fetches a bucket over several connections, so its real share may be larger; no run has had buckets of that size. With 256 workers, fewer chunks compete, and the model gives 45 minutes.
+
+Two wrong guesses:
+
+- **A lookup reads the 2.2 to 4.2 distinct keys of a recorded transaction.** That made the disks the limit, at 71 minutes. But those counts are of a few ledgers, and a worker does not ask for the keys of its own levels, which span millions of transactions.
+  Lookups now follow the bytes that reach level 6, by the ratio measured on the cluster: 14.4 GB of replies and 6.1 of requests.
+- **A load uses 1.85 cores,** as on an idle machine. On the cluster the largest took 32 s a GB from start to end, so a load is again one core.
+
+The state is the least certain input. The published 12 to 13 GB is taken as compressed. If it is not, the sync takes 35 minutes, with 1.9 TB from the mirrors and 5.0 TB a replica.
