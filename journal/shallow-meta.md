@@ -15,7 +15,7 @@ Meta names every key that it changes, so the lookups were easy. Three things rea
 
 ## Found on the way
 
-- **A tag cannot name contract data.** All entries of one contract share its prefix, and a store visits a whole prefix for each selector. Those keys are sent whole, and found by bisection.
+- **A tag cannot name contract data.** All entries of one contract share its prefix, and a store visits a whole prefix for each selector. Those keys were sent whole and found by bisection, until [a hash index](contract-lookups.md) replaced that.
 - **Each candidate sample repeated the ledger's spills,** and on a shallow list the merge of its overlay. The spills now run once.
 - **Asking only for remote entries.** A STATE has its `lastModifiedLedgerSeq`, which says whether the worker's levels have it. A lie costs one miss.
 - **Blame.** A rejected copy is still held against its lake, since a store's answer has checksums. But no halt and no trusted state may rest on one, so if no copy is proven, the chunk repeats the ledger on a whole snapshot.

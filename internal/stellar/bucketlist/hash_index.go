@@ -5,10 +5,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/platform/cpucache"
 )
 
-// hashedTypes is the entry types whose selectors are a hash of the whole key. A tag cannot name their entries, because
-// millions of records may share its prefix: the entries of one contract, or the tombstones of one account's offers.
+// hashedTypes is the entry types whose selectors are a hash of the whole key. A store would read every record with the prefix
+// of a tag: up to millions of one contract's entries, or thousands of a market maker's offers, which change in each ledger.
 const hashedTypes = 1<<xdr.LedgerEntryTypeOffer | 1<<xdr.LedgerEntryTypeContractData
 
 func isHashedType(entryType xdr.LedgerEntryType) bool { return hashedTypes&(1<<entryType) != 0 }
@@ -74,6 +76,18 @@ func buildHashIndex(records []hashedRecord, blockCount int) hashIndex {
 
 func (x *hashIndex) getGroup(hash uint32) uint64 {
 	return uint64(hash) * uint64(len(x.groupStarts)-1) >> 32
+}
+
+// warmGroups reads the start and then the first entry of the group of each of selectors, so that their cache misses overlap.
+func (x *hashIndex) warmGroups(selectors []shortSelector) {
+	for _, asked := range selectors {
+		cpucache.LoadValue(&x.groupStarts[x.getGroup(asked.getIndexHash())])
+	}
+	for _, asked := range selectors {
+		if start := x.groupStarts[x.getGroup(asked.getIndexHash())]; int(start) < len(x.entries) {
+			cpucache.LoadValue(&x.entries[start])
+		}
+	}
 }
 
 // appendBlocks appends each block that may have a record of asked, which is hashed, once and in ascending order.

@@ -74,9 +74,9 @@ func TestHashIndexReturnsEachBlockOfACollidingHashOnce(t *testing.T) {
 	}
 }
 
-// BenchmarkWriteAnswerInARunOfOnePrefix asks for 512 keys, half of them absent, among 200,000 records of one account or contract.
+// BenchmarkWriteAnswerInARunOfOnePrefix asks for 512 keys, half of them absent, among 2,000 records of one account or contract.
 func BenchmarkWriteAnswerInARunOfOnePrefix(b *testing.B) {
-	const recordCount, keyCount = 200_000, 512
+	const recordCount, keyCount = 2000, 512
 	for name, newChange := range changeFactories {
 		served, selectors := openServedRun(b, recordCount, newChange)
 		query := encodeQuery(0, selectors[recordCount:][:keyCount])

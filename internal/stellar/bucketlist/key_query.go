@@ -65,7 +65,8 @@ func (a *answer) addKeyRecords(keys []byte) error {
 			return fmt.Errorf("key %d of the query: %w", index, err)
 		}
 		keys = keys[keyEnd:]
-		for ranges = a.appendKeyBlocks(ranges, target); len(targets) < len(ranges); {
+		ranges = a.appendKeyBlocks(ranges, target)
+		for len(targets) < len(ranges) {
 			targets, indexes = append(targets, target), append(indexes, index)
 		}
 		if len(targets) >= lookupBatchSize || len(keys) == 0 {

@@ -128,7 +128,7 @@ type answer struct {
 	runBlocking BlockingFunc
 	// partitionHint is the partition of the last selector.
 	partitionHint int
-	// lookups is the buffer of locateSelectors.
+	// lookups is the buffer of locateOrderedSelectors.
 	lookups []warmLookup
 }
 
@@ -207,25 +207,36 @@ type locatedSelectors struct {
 // locateSelectors adds the blocks of at most warmBatchSize selectors to located, in their order.
 func (a *answer) locateSelectors(located *locatedSelectors, selectors []shortSelector) {
 	for len(selectors) > 0 {
-		orderedCount := slices.IndexFunc(selectors, shortSelector.isHashed)
-		if orderedCount == 0 {
-			for located.ranges = a.hashed.appendBlocks(located.ranges, selectors[0]); len(located.selectors) < len(located.ranges); {
-				located.selectors = append(located.selectors, selectors[0])
-			}
-			selectors = selectors[1:]
-			continue
+		isHashed, count := selectors[0].isHashed(), 1
+		for count < len(selectors) && selectors[count].isHashed() == isHashed {
+			count++
 		}
-		if orderedCount < 0 {
-			orderedCount = len(selectors)
+		if isHashed {
+			a.locateHashedSelectors(located, selectors[:count])
+		} else {
+			a.locateOrderedSelectors(located, selectors[:count])
 		}
-		a.lookups = a.admitSelectors(a.lookups[:0], selectors[:orderedCount])
-		locateRecords(a.lookups)
-		for index := range a.lookups {
-			lookup := &a.lookups[index]
-			located.selectors = append(located.selectors, shortSelector(lookup.tag))
-			located.ranges = append(located.ranges, blockRange{lookup.start, a.findPrefixEnd(lookup.start, lookup.tag.getPrefix())})
+		selectors = selectors[count:]
+	}
+}
+
+func (a *answer) locateHashedSelectors(located *locatedSelectors, selectors []shortSelector) {
+	a.hashed.warmGroups(selectors)
+	for _, asked := range selectors {
+		located.ranges = a.hashed.appendBlocks(located.ranges, asked)
+		for len(located.selectors) < len(located.ranges) {
+			located.selectors = append(located.selectors, asked)
 		}
-		selectors = selectors[orderedCount:]
+	}
+}
+
+func (a *answer) locateOrderedSelectors(located *locatedSelectors, selectors []shortSelector) {
+	a.lookups = a.admitSelectors(a.lookups[:0], selectors)
+	locateRecords(a.lookups)
+	for index := range a.lookups {
+		lookup := &a.lookups[index]
+		located.selectors = append(located.selectors, shortSelector(lookup.tag))
+		located.ranges = append(located.ranges, blockRange{lookup.start, a.findPrefixEnd(lookup.start, lookup.tag.getPrefix())})
 	}
 }
 
