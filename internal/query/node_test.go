@@ -135,7 +135,9 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 	leaderListener, storeListener, directory := listenOnLoopback(t), listenOnLoopback(t), t.TempDir()
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { _ = transport.Serve(t.Context(), leaderListener, credentials, node.newLeader(identity, options.markDelay)) })
+	running.Go(func() {
+		_ = transport.Serve(t.Context(), leaderListener, credentials, node.newLeader(identity, options.markDelay))
+	})
 	member := &stubMember{node: node, record: &protocol.Record{InstanceID: "instance", Identity: identity}}
 	readers := make(chan *reader.Reader, 1)
 	running.Go(func() {
