@@ -138,3 +138,9 @@ The check now takes the page as complete up to its cursor, or to the end if it h
 | The scan of records is grouped by short and hashed selectors | As strict: the whole answer is still compared |
 | Deep buckets are measured by `MeasureIfNewer` instead of described | As strict for the scan, at four versions |
 | The worker's fixture, the reservation test and `TestCapIsDividedByDemand` | The fixture checks one more budget, and the second only names its budget. The third has exact values for a smaller idle share |
+
+## RPC before the first watermark
+
+While the watermark is 0, `/v1/` answers 409 and `/rpc` an internal error, both with the code `not_synced`. The checker took the first as an answer and the second as unavailable, with or without a fault.
+`zone-84` lost a zone 6.3 s before its first segment was stitched, and so missed the bound of 5 s although every store answered at once. The RPC reply now counts as the answer that the watermark is 0,
+and is checked for linearizability, which it was not before.

@@ -53,6 +53,10 @@ func (c client) callRPCAndUnmarshal(ctx context.Context, method string, paramete
 	case operation.Outcome != OutcomeOK || reply.Error == nil:
 	case reply.Error.Code == jrpc2.InvalidRequest:
 		operation.Outcome, operation.Detail = OutcomeNotSynced, reply.Error.Message
+	case reply.Error.Code == jrpc2.InternalError && string(reply.Error.Data) == `"not_synced"`:
+		// The node has no latest ledger. That is an answer about the watermark, so it must be linearizable.
+		operation.Outcome, operation.Detail = OutcomeNotSynced, reply.Error.Message
+		operation.AtMost = 0
 	case reply.Error.Code == jrpc2.InternalError:
 		operation.Outcome, operation.Detail = OutcomeUnavailable, reply.Error.Message
 	default:
@@ -117,7 +121,7 @@ func (c client) callGetLedgers(ctx context.Context, start chain.Sequence, limit 
 	operation := c.callRPCWithMeta(ctx, rpc.GetLedgersMethodName, request, &reply, &fields)
 	switch operation.Outcome {
 	case OutcomeNotSynced:
-		operation.AtMost = start - 1
+		operation.AtMost = min(operation.AtMost, start-1)
 	case OutcomeOK:
 		operation.setWatermark(chain.Sequence(reply.LatestLedger))
 		if len(reply.Ledgers) == 0 {
@@ -175,7 +179,7 @@ func (c client) callGetTransactions(ctx context.Context, start chain.Sequence, l
 	operation := c.callRPC(ctx, rpc.GetTransactionsMethodName, request, &reply)
 	switch operation.Outcome {
 	case OutcomeNotSynced:
-		operation.AtMost = start - 1
+		operation.AtMost = min(operation.AtMost, start-1)
 	case OutcomeOK:
 		operation.setWatermark(chain.Sequence(reply.LatestLedger))
 		if len(reply.Transactions) == 0 {
