@@ -48,6 +48,12 @@ In profiles of the first 12 s of one pair, answering took 1.38 core-seconds befo
 
 A chain of 50,000 ledgers with all protocols was of no use: most of its chunks fell back to whole snapshots, with either build, and sent only 2 to 3 MB of lookups.
 
+## On 175 workers
+
+One run on separate machines synced after 125.4 s. It also had the corrected estimate of the contract era's work, which gives that era fewer workers, so not all of the gain is from this change.
+Workers waited for lookups 6% of the time, against 67%. A round took 0.28 s. They sent 5.4 GB and received 7.0 GB for the whole chain, and no chunk fell back to a whole snapshot.
+There were 6,098 misses, which took 167 s in all; their cause was not examined. Replay ended after about 96 s. The last object took 66 s to compress, in step with its copy to the second store, and was ready at about 117 s.
+
 ## Not built
 
 - Hashed selectors for trust lines and data entries. An account's run of those is scanned as its offers were, but has at most about 2,000 records: 1,000 entries, and as many tombstones.
