@@ -192,7 +192,7 @@ An *era* now has its own bytes a transaction. The table is measured on 56 record
 
 The sample probably overstates the later eras: it was chosen for upgrades and evictions, and its blocks are short. Published figures are about 200 for a classic transaction and 480 for the lake. It was not corrected for that.
 
-The earlier size of a bucket was 35 bytes a transaction, saturating at the state, and then scaled to the snapshot. For 11 billion transactions and 13 GB, that scale also shrank the smallest buckets, to about a tenth of the recorded net changes.
+The earlier size of a bucket was 35 bytes a transaction, saturating at the state, and then scaled to the snapshot. For 11 billion transactions and 13 GB, that scale also shrank the smallest buckets, to about a fifth of the recorded net changes.
 A bucket is now a power of its transaction count, through two points: the net changes, and the state at the tip. Nothing below was fitted.
 
 | Check | Model | Measured |
@@ -234,6 +234,30 @@ On the same machines: **95 s**, 47 GB from the mirrors, 39.5 GB from the lakes, 
 
 It is not wholly blind. Before it was recorded, the author was told that a first run had reached only 45% after 145 s, because lookups of contract data saturated three stores, and that this was being fixed as a defect.
 No file of that run was read, and no constant follows from it. The model spreads lookups evenly over the stores, so it would have missed that run by a factor of three. The prediction is for the runs after the fix.
+
+### The run
+
+One run at c73e2fd5, with another seed. **The goal of 15% is missed.**
+
+| | Predicted | Measured | Error |
+|---|---|---|---|
+| Seconds to synced | 95.0 | 125.4 | **-24%** |
+| Seconds until replay ended | 93 | About 96 | -3% |
+| GB from the mirrors | 47.1 | 48.3 | -3% |
+| GB from the lakes | 39.5 | 33.8 | +17% |
+| GB a replica | 69.9 | 66.2 | +6% |
+| Core-hours of workers and stores | 3.33 | 2.99 | +11% |
+| GB loaded into bucket caches | 67 | 49 at the end | +37% |
+| Leases | 280 | 469 | -40% |
+
+The time is lost in the same tail as in the fit's run, on the same store. Its host took 352 core-s from it, against a median of 44 from the others. It received the copy of the largest object, of level 9, and the producer runs in step with that copy.
+So the object took 38 s a GB to load and 51 to compress, where the model has 32 and 20, and was ready after 116 s. One other segment then took until 125 s, for a reason that was not found.
+The wrong guess was that the changes after the fit's run had removed that tail.
+
+Errors also cancel. The model's largest object is 1.7 GB instead of 1.3, and its workers use too much CPU, while the real ones waited 10% of the time for input and lookups, which the model's never do.
+The lakes' faults cost about 16% here, not the 35% of a small run.
+
+Nothing was refitted. The slow store's costs describe one machine, and with them the model gives 151 s. They move the public network from 49.8 to 50.6 minutes, since the mirrors hide the objects there, but from 24 to 30 with mirrors of 40 Gbit/s.
 
 ### What limits the public network
 
