@@ -386,6 +386,23 @@ func TestInstanceIDOfASupersededFirstColdStartBindsNoMember(t *testing.T) {
 	}
 }
 
+// The directory of another node that never had a leader has no settled instance ID, but may have the highest position.
+func TestUnsettledDirectoryOfAnotherInstanceWinsNoColdStart(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		c.setWatermark("c0", 5)
+		c.kill(c.listAll()...)
+		expected, foreign := c.hosts["s0"].readDisk(), c.hosts["s2"].readDisk()
+		foreign.Position = Position{Generation: expected.Position.Generation + 1, Term: firstTerm, Index: 1}
+		foreign.Record = protocol.Record{InstanceID: "other", Stores: foreign.Record.Stores}
+		c.hosts["s2"].writeDisk(foreign)
+		c.start(c.listAll()...)
+		c.expectUnavailable("c0", "directories of different nodes")
+		if actual := c.hosts["s0"].readDisk(); actual.Position != expected.Position {
+			c.t.Fatalf("expected an unchanged disk, actual %+v", actual)
+		}
+	})
+}
+
 func TestProcessWithAnotherNodeIDIsNamed(t *testing.T) {
 	runCluster(t, 1, 1, func(c *testCluster) {
 		c.hosts["s0"].nodeID = "other"

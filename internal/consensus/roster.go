@@ -40,7 +40,7 @@ func checkOneNode(reports []report) error {
 			if a.memberKey == b.memberKey {
 				return fmt.Errorf("the processes at %s and %s are both %s; stop one of them", b.Address, a.Address, a.memberKey)
 			}
-			if err := b.state.getLineage().checkMatch(a.state.getLineage()); err != nil {
+			if err := b.state.getLineageAgainst(a.state).checkMatch(a.state.getLineageAgainst(b.state)); err != nil {
 				return fmt.Errorf("%s and %s have directories of different nodes (%w); start the wrong one on its own or an empty directory",
 					b.memberKey, a.memberKey, err)
 			}

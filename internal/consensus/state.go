@@ -139,6 +139,15 @@ func (s *State) getLineage() lineage {
 	return lineage{s.Record.GetSettledInstanceID(), s.Record.Identity}
 }
 
+// getLineageAgainst is getLineage for a cold start that also hears other. If s has the higher position,
+// its Record would replace that of other, so its instance ID counts even if it is not settled.
+func (s *State) getLineageAgainst(other *State) lineage {
+	if s.Position.compare(other.Position) > 0 {
+		return lineage{s.Record.InstanceID, s.Record.Identity}
+	}
+	return s.getLineage()
+}
+
 // checkMatch returns an error if other belongs to another node. A part that is not set yet matches any value.
 func (l lineage) checkMatch(other lineage) error {
 	if areSetAndDifferent(l.Identity, other.Identity) {
