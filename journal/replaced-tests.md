@@ -144,3 +144,18 @@ The check now takes the page as complete up to its cursor, or to the end if it h
 While the watermark is 0, `/v1/` answers 409 and `/rpc` an internal error, both with the code `not_synced`. The checker took the first as an answer and the second as unavailable, with or without a fault.
 `zone-84` lost a zone 6.3 s before its first segment was stitched, and so missed the bound of 5 s although every store answered at once. The RPC reply now counts as the answer that the watermark is 0,
 and is checked for linearizability, which it was not before.
+
+## The last changes: instance IDs, the checker and hashed lookups
+
+A model that wrote none of these changes read each diff.
+
+| Change | Verdict |
+|---|---|
+| An instance ID binds only after the first leader | A defect, fixed. The directory of another node that never had a leader won a cold start if it was newer, since generations follow the clock. Its empty record replaced all but the ID, identity and watermark, and the epoch began again. An unsettled ID now counts where its State has the higher position. `TestUnsettledDirectoryOfAnotherInstanceWinsNoColdStart` failed before |
+| The same, for directories with data | One with an epoch or a watermark, also a migrated one, is refused as before. An older one with neither is adopted like an empty one |
+| A history page is checked up to its cursor | Right, and as strict for a full page. Neither version checks for omissions within the ledger of the cursor, except at its end. `TestHistoryPageMustListEachTransactionBeforeItsCursor` is new |
+| RPC's `not_synced` is an answer | Stricter for safety: `TestRPCReplyWithoutASyncedLedgerMustNotFollowAWatermark` shows that a stale one is a violation in five methods. For availability it counts as the 409 of `/v1/` does |
+| `TestHorizonSaysAbsentOnlyAtTheEndOfHistory` | Stricter: its repairs have the fields that a coordinator sends, with the same expected results, and three cases are new |
+| `TestGapRefusesOnlyTheQueriesThatNeedIt` | Stricter: the same 15 requests and assertions, with delayed marks. The delay can only provoke the race, and no assertion depends on it |
+| `TestOnlyWorkersGetBatchScheduling` | Stricter: it checks each thread of the three real processes, instead of a `sleep` |
+| Offers and contract data are looked up by a hash | Read, not tested with colliding keys. A collision adds records and removes none: the store returns each record of each block with the hash, and the worker takes the newest version and drops tombstones by whole key. So it gives no wrong entry or absence. The hash has no secret seed, so n chosen keys with one selector cost a worker n² comparisons for a lookup of them |
