@@ -163,21 +163,19 @@ func (t *Table) rebuildGroups() {
 			g.stores = nil
 		}
 	}
-	for index, segments := range t.ranges {
+	for _, segments := range t.ranges {
 		for _, segment := range segments {
-			previousGroup := segment.group
 			// The shares have changed, so a segment whose copies have not begun chooses again.
 			if g := segment.group; g != nil && (g.stores == nil || !segment.isPlaced() && !g.isCopying(segment)) {
 				segment.setGroup(nil)
 				segment.hasLostGroup = true
 			}
 			segment.preferHeldGroup()
-			if segment.group != previousGroup {
-				t.uncounted.AddInt(index)
-			}
 		}
 	}
 	t.unsettled.AddRange(0, uint64(len(t.ranges)))
+	// A segment that keeps its group is counted differently if that group has become a home group or a temporary one.
+	t.uncounted.AddRange(0, uint64(len(t.ranges)))
 }
 
 // addGroup returns the group of stores, which it takes from previous if it is there.
