@@ -55,7 +55,7 @@ It ran `public.json` on one core, without a network.
 | Equal lookups share a reply; a silent store is asked again; lookups stay through a change of leader | 95.2 | 22 s | As two rows above. Sharing showed no gain in time |
 | The same, with no further change for speed | 89.8, 90.1 | Not recorded | Not examined |
 
-The steps of the second row were not timed apart. [Performance](../docs/performance.md#separate-machines) has the final runs.
+The steps of the second row were not timed apart. The final runs are [below](#runs-of-the-fourth-version-on-separate-machines).
 
 ## Wrong guesses and failures
 
@@ -83,3 +83,39 @@ The steps of the second row were not timed apart. [Performance](../docs/performa
 [Served buckets](served-buckets.md) followed.
 
 A clone has the same tail: 97.5% of it took 31 s, and the proof and upload of that one object took until 62 s.
+
+## Runs of the fourth version on separate machines
+
+`public-cluster.json` has 2M ledgers, 120M transactions and an archive of about 100 GB, on six faulty mirrors. The node has three coordinators and 16 four-core stores, follows a live network, and stores 171 GB.
+Machines have 4 GiB for each core. Traffic passed through tunnels that use each machine's own cores, so it was slower than on a real network. Processors differ by up to a factor of two.
+
+The processes were started together, as in [Deployment](../docs/deployment.md), while this command sent 500 requests a second and timed the sync:
+
+```sh
+ledgersync sim check --chain chain --archive-url MIRROR --network NETWORK --node STORE,STORE,... --per-second 500 --start-time UNIX_TIME --recorded-only
+```
+
+The main comparison used seed 5309, to which nothing was tuned. Commit 46bff07 and the previous version each ran three times, interleaved, on the same 175 one-core workers, and gave one content digest. Cells are the median and range.
+
+| On 175 workers | Previous | Current | Goal |
+|---|---|---|---|
+| Seconds to synced | 135.4 (134.9-144.6) | **86.0** (78.8-89.6), which is 0.63 times | 0.4 times; then about 70 s |
+| GB from the mirrors | 50.3 (50.2-50.7) | 50.8 (50.4-51.7) | 1.1 times |
+| Chunks that loaded their state within 10.2 s, including any wait for the stores (one run each) | 14% | 64% | Half, once the stores have the buckets |
+| p99 of data queries, ms | 188 (166-195) | **241** (225-332) | 100 |
+| The same in the median second | 79 (77-81) | **114** (two runs) | |
+
+The first second is the slowest, at 1.6 to 2.1 s, since requests wait for the cluster to form. Latency includes any backlog of the client. The stores' cores are about 70% busy, and 90% on the busiest store.
+
+The other configurations ran once each, on another set of machines, with seed 2701, to which the design was tuned. Current runs are of commits 0d4b027 to 73d01c3, before the stores [scheduled their cores](store-scheduling.md).
+The previous version depends much more on the machines than the current one.
+
+| Workers | Previous, seconds | Current, seconds | Goal |
+|---|---|---|---|
+| 175 of one core | 204 (195-217; four runs) | **90.1** (89.8-95.2; three runs) | 0.4 times |
+| 100 of one core | Not run | **124.7**, which is 1.38 times the row above | 1.4 times or more |
+| 44 of four cores | 163.5; 121 on a third set of machines, with another seed | 71.7 | 0.6 times |
+| 175, of which 9 are killed after 45 s | Not run | 94.7 | 1.1 times the run without faults |
+| 175; the leader and a store that answers lookups are down from 45 to 70 s | Not run | 105.2, with a query p99 of **1,770 ms** in the second of the failure | 1.25 times; 500 ms |
+
+With 32 stores, two partitions, a power loss of all coordinators and one of 16 stores, the sync took 125 s. `sim check` found no violation in its replies, which named 234,112 ledgers. The other stored ledgers were compared only by digest.

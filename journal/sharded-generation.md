@@ -34,3 +34,8 @@ its envelopes again, saved 0.3 µs (from 1.16 to 0.58 s in all).
 The serial part bounds the speed. It is mostly the replay engine itself: 58% applies classic transactions, 17% adds bucket batches, and 10% applies calls.
 The state of this chain is small. A state of 20M accounts misses the caches more often, and its merges and the network add waits, which the projection leaves out.
 What could still leave that goroutine is small: the hash of a ledger needs its bucket batch, and the next ledger's apply order needs that hash.
+
+## On separate machines
+
+One closer and eight shards, of 8 cores each, generated `mainnet-cluster.json` in 47 minutes (measured once), where 30 were projected. The closer used 2.0 core-hours, and one shard 0.3.
+That is 24 µs a transaction, so 300M would take two hours, and miss the goal of one. `public-cluster.json` took 26 to 32 minutes on seven of eight machines that each closed the whole chain.

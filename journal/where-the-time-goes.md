@@ -4,3 +4,77 @@
 
 On one machine the workers, the stores and the mirrors share cores, one disk and a loopback link, so it cannot show what 175 workers wait for. Three things need separate machines:
 how much of a worker's time is spent waiting for the stores' first loads, for lookups and for uploads; whether the stores' links or cores limit the steady state; and what the last workers are doing.
+
+## Method
+
+175 one-core workers, 16 four-core stores, three coordinators and eight machines that each serve an eighth of six faulty mirrors. Nine workers were killed after 20, 35 and 50 s, and six of them restarted.
+`sim check` sent 500 queries a second. The chains are `public-cluster.json` with seed 7741 and `mainnet-cluster.json` with seed 8852, of 120M transactions each. All figures are measured.
+The target of 512 workers has not been run.
+
+`bench/timeline` sampled each machine's kernel counters and its process's metrics twice a second. A worker's idle time goes to the stage that its chunk was in: the start snapshot, the input, the engine
+(which idles only for lookups), or the output. "Overhead" is the tunnels that carry the traffic, interrupts and the sampler, so it includes sending. "Stolen" is time that the host gave to other tenants.
+
+The **limit** is the busy time of the busiest role, stolen time and overhead included, spread evenly over its cores. It is what these machines need for the work that this code does. Without the
+overhead and the stolen time, the workers' own CPU time would take 41 s and 47 s. Neither counts work that better code could avoid.
+
+One store, `s20`, lost about 45% of its cores to the host in every run that was examined. It was kept on purpose. Traffic was slower than on a real network, and processors differed by up to a factor of two.
+
+## The table
+
+| | Public, before the speed work | Public, d83c4f56 | Public, ad0d03ff | Mainnet, d83c4f56 |
+|---|---|---|---|---|
+| Seconds to synced | Over 135 | **103.7** | 137.5 | **125.4** |
+| Limit: workers; stores | 66; 63 | **57**; 57 | 60; 75 | 67; **71** |
+| Time over the limit | Over 2.0 | 1.8 | 1.8 | 1.8 |
+| First ledger closed: half; 90%; last worker | 32; 36; 47 | 27; 34; 37 | 25; 35; 77 | 19; 30; 61 |
+| Last upload: half; 90%; last worker | 84; 97; unfinished | 73; 91; 104 | 96; 109; 138 | 92; 122; 125 |
+| 99% of its bytes: half; 90%; last store | Unfinished | 70; 99; 99 | 97; 121; 121 | 92; 116; 125 |
+| Tail, from 90% of the workers to synced | Over 38 | 13 | 29 | 4 |
+| Workers up to the 90%: computing | 48% | 45% | 37% | 39% |
+| Overhead; stolen; disk | 9%; 6%; 0 | 10%; 6%; 0 | 10%; 6%; 0 | 10%; 6%; 0 |
+| Waiting for a snapshot; input; lookups | 27%; 0; 0 | 9%; 0; 4% | 48% with the next row | 7%; 4%; 6% |
+| Waiting for uploads; without work | 5%; 6% | 9%; 17% | | 8%; 20% |
+| Stores: computing; overhead; stolen; disk; idle | 28; 16; 9; 1; 46% | 29; 18; 10; 1; 42% | 31; 21; 8; 1; 39% | 31; 18; 8; 1; 42% |
+| Core-seconds of workers; stores | 8,546; 2,116 by 130 s | 7,232; 1,805 | 7,102; 2,438 | 8,291; 2,481 |
+| GB from mirrors; lakes | 48 or more | 51.6 | 54.3 | 48.3; 33.8 |
+| GB of segments, objects and index, both copies | | 117 | 182 | 135 |
+| Data queries: median; slowest 1%, ms | | 110; 885 | 35; 470 | 145; 1,006 |
+| Why the last were last | Chunks waited 125 s for one bucket that `s20` loaded | They waited for the largest object's copy on `s20` | Not examined; its earlier run stalled at the ledger of `s20`'s bucket | As on the public chain |
+
+The first column already has format 3 and replica groups. The tail's row understates the loss: replay ended after about 70 s and 96 s, and the last 30 s of each run had nearly no work.
+In those seconds a third of the workers held a finished segment that waited for an object.
+
+## Every run
+
+| Chain | Code | Result |
+|---|---|---|
+| Public | 16014301, before the speed work | 95% after 88 s, and unfinished after 135 s |
+| Public | ad0d03ff | Unfinished after 135 s; 137.5 s in the second run |
+| Public | f109802a | 100.4 s. Queries: median 28 ms, slowest 1% 1,595 ms |
+| Public | d83c4f56 | 103.7 s |
+| Mainnet | f109802a | 45% after 145 s. Workers waited for lookups 67% of the time ([contract-lookups.md](contract-lookups.md)), and the first cut gave nearly all of them the contract era |
+| Mainnet | ad0d03ff | 21% after 269 s, by its own estimate. The second run was at ledger 1,845,247 after 610 s, with 58.9 GB from mirrors and 32.5 GB from lakes. Its workers had received 679 GB, mostly whole snapshots |
+| Mainnet | d83c4f56 | 125.4, 158.6 and 131.8 s |
+
+In the run of 158.6 s, one mirror machine lost 5 of its 8 cores for the first 50 s. It holds an eighth of the files of every mirror, so no chunk could avoid it. That is the likely cause, and a fault of the test's layout.
+A file update of the test machines overlapped the end of ad0d03ff's second mainnet run.
+
+All finished public runs have the digest `427154d9`, ad0d03ff's included. The three mainnet runs have `f22d6fa0`, and at ledger 1,845,247 one of them was compared with ad0d03ff: both have `4e265870`.
+Every ledger from protocol 20 was `proven_meta`. Only the run of 158.6 s lasted until `sim check` had compared the replies with the archive; it found no violation.
+These are too few runs for a ratio: the versions were not alternated three times.
+
+## What stands in the way
+
+| Loss | Measurement | What would remove it |
+|---|---|---|
+| One object on one slow store | The object of 3.2 GB took 53 and 66 s to copy to `s20`, and its producer ran in step with the copy. The other stores were 70% idle meanwhile | Start known objects at once, do not let a copy hold back its producer, and let a segment's group avoid a slow store, or cut an object into pieces on several stores |
+| The first loads | Half of the workers close no ledger for 19 to 27 s. They verify signatures for part of that time | Split a bucket's load by key range over the stores |
+| The workers' own CPU time | 60 and 69 µs a transaction | The engine does not yet pass its changes to the codec and the index ([one-pass.md](one-pass.md)) |
+| Queries during the sync | The slowest 1% take twice as long as in ad0d03ff, against a goal of 100 ms. The median varied from 28 to 145 ms between runs | Not examined. A sixteenth of the requests go to `s20`, and the client shares a machine with mirrors |
+| Mirror bytes | 48.3 GB against at least 58.9, so at most 0.82 times; the goal is 0.65. The lake has 28 GB, and 33.8 were fetched | Not examined |
+
+## Wrong guesses
+
+- **That smaller segments would shorten the sync by themselves.** Uploads fell from 189 to 115 GB, and the time did not change, because one store's bucket set it in both versions.
+- **That a chain of 2M transactions tests lookups.** It fell back to whole snapshots, and hid a search that was linear in a seller's offers. Only the large chain showed it.
+- **That fees measure work.** From protocol 20 they overstate it 90-fold.
