@@ -89,3 +89,9 @@ The raft leader then forgets it after 30 s without a raft node, and names it aga
 the scheduler. The exhaustive search has two small cases for it, and their union, with 19.7 million worlds, passed once (measured). The price is that of `consensus.md` for coordinators: a rollback of all other members to a time at which the store was forgotten is not detected while it is absent.
 
 The watermark still stays while a stitched range has no copy. Groups make that rare, and the loss of a zone no longer causes it.
+
+## An added store that stayed below its share
+
+`TestStoresAreAddedDrainedAndReplacedWithoutDowntime` timed out once in the gate. In 2 of 48 further runs the added store ended with 11 or 14 of its 16 segments (measured).
+The segments of the dissolved group alone brought it within the tolerance that starts the balancer. The balancer also ended while its remaining candidates were only too recent to move.
+An empty store now starts it, and a candidate that can move later keeps it active. All of 150 runs then ended with 16.

@@ -21,7 +21,7 @@ const (
 
 // balancer is the state of the moves between groups.
 type balancer struct {
-	// isActive is true from a large deviation of a store from its share until no segment is left to move.
+	// isActive is true from a large deviation of a store from its share, or from an empty store, until no segment is left to move.
 	isActive bool
 	cursor   uint64
 	// idleCount is the number of aligned ranges that the cursor has passed since a move last started or was in flight.
@@ -59,6 +59,10 @@ func (p *planner) updateReceivers() {
 			p.unsettled.AddRange(0, uint64(len(p.ranges)))
 		}
 		store.isReceiver = isReceiver
+		// A new store gets its whole share, and not only enough to be within the tolerance of isUnbalanced.
+		if isReceiver && store.fullCount == 0 {
+			p.balancer.isActive = true
+		}
 		storedBytes += store.StoredBytes
 		fullCount += uint64(store.fullCount)
 	}
@@ -261,6 +265,7 @@ func (p *planner) balanceGroups() {
 func (p *planner) moveSegment(index int, segment *Segment, targets []*group) {
 	// An earlier move must have ended with its deletion.
 	if !segment.isPlaced() || segment.countCopies().replicated != p.replicas || !p.mayMove(segment) || !p.isUploaded(index, segment) {
+		p.balancer.idleCount = 0 // It can move later, so the balancing has not ended.
 		return
 	}
 	var best *group

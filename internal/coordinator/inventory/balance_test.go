@@ -377,3 +377,27 @@ func TestShortSegmentsAtTheTipCauseNoMoves(t *testing.T) {
 	}
 	requireActions(t, n.Plan(laterTime, tip.Last-1))
 }
+
+// The segments of the dissolved group alone bring the added store within the tolerance that keeps the balancer inactive.
+func TestStoreThatIsAddedRightAfterTheUploadsGetsItsShare(t *testing.T) {
+	for _, recentCount := range []int{0, 16, 32} {
+		n := newTestNode(t, 3, 0)
+		n.upload(32)
+		n.settle()
+		for index := range recentCount {
+			n.GetSegment(n.size.Range(index)).addedTime = n.now
+		}
+		n.addStores(1, 1e6)
+		for range 5 {
+			n.Plan(n.now, 0) // The actions are lost, and time stands.
+		}
+		n.now = n.now.Add(failureLifetime)
+		for _, store := range n.stores {
+			clear(store.copies)
+		}
+		n.settle()
+		if actual := n.stores[3].SegmentCount; actual != 16 {
+			t.Errorf("with %d recent uploads: expected 16 segments on the added store, actual %d", recentCount, actual)
+		}
+	}
+}
