@@ -54,10 +54,14 @@ func (r *Reader) runAttempts(ctx context.Context, attempt func(local *localStore
 	}
 	start := time.Now()
 	err = attempt(local, start.Add(firstAttemptTimeout))
+	var previousErr error
 	for retryCount := 0; err != nil && ctx.Err() == nil && time.Since(start) < readTimeout; retryCount++ {
-		if retryCount >= len(retryDelays) && (!errors.Is(err, errUnmarked) || time.Since(start) >= markTimeout) {
+		// A mark can arrive between a miss and explainMiss, so the first miss without errUnmarked is not final.
+		awaitsMark := errors.Is(err, errUnmarked) || errors.Is(previousErr, errUnmarked)
+		if retryCount >= len(retryDelays) && (!awaitsMark || time.Since(start) >= markTimeout) {
 			break
 		}
+		previousErr = err
 		time.Sleep(retryDelays[min(retryCount, len(retryDelays)-1)])
 		err = attempt(local, start.Add(readTimeout))
 	}
