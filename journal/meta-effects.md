@@ -55,3 +55,17 @@ A repaired entry that is restored within the same checkpoint is missing from tha
 stamps that with the restoring ledger, and all 478 real repairs have another `lastModifiedLedgerSeq` than the value that they replace; 69 differ in nothing else. The older record in the live list
 may have been merged away. So the field is searched against the header hash, rehashing only the rest of level 0 for each candidate. For the real entries that is up to 3 million candidates
 over up to 215 KB, projected at some minutes of one core. Two such entries multiply, which is out of reach. Whether the public network has any is unknown.
+
+## RESTORED marks
+
+A restoration of an entry that is still in the live list gives the same bucket records as an update, so a source could add or drop its marks, and the raw meta was served with them.
+The manual listed that as unprovable, which was wrong: the TTL before the change decides it. The prover now requires three things of each list of changes.
+
+| Rule | Forgery that it refuses |
+|---|---|
+| An entry and its TTL are marked together | A mark added to an unchanged entry, or taken from one of the pair |
+| A marked TTL had expired, or is absent | An extension presented as a restoration |
+| From protocol 23, an expired TTL is written without a mark only beside its temporary entry | A restoration presented as an extension |
+
+The rules follow from stellar-core's `processOpLedgerEntryChanges`. Keys are hashed only in a list that has a mark or an expired TTL. The value of a TTL that is marked and then extended
+in the same operation stays unproven, like every value between two changes.

@@ -37,3 +37,10 @@ The campaign had no cluster with shards, and its clients searched an account's h
 - Scenarios cannot add a store, so in the campaign only removals change the slices.
 - Status does not name a damaged shard. The store logs it and copies it again.
 - A zone that fails within about a second of another's return may still have a majority of the voters. Status says so meanwhile.
+
+## Why the third case stays an assumption
+
+A fix was planned for the rest of that case: a forgotten store returns, holds the newest watermark, and is absent again while every other disk is rolled back to before its return.
+No protocol can have both that and a cold start without a lost zone. Take a second history in which the store never returned and nothing was rolled back. The remaining members have the same
+disks and configuration in both, and hear the same silence. In the second they must start without an operator, so they do in the first. Waiting longer only moves the line.
+The first history has lost every copy of the watermark that the node can know of, which is the first assumption. The data stays correct, and `min_ledger` protects a client.

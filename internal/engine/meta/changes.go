@@ -119,7 +119,7 @@ func (c *changeSet) applyMeta(parsed *ledgermeta.Ledger) error {
 		if amended != nil {
 			*list = amended
 		}
-		return nil
+		return c.checkRestorationMarks(*list)
 	})
 }
 
@@ -217,6 +217,8 @@ func (c *changeSet) restore(entry *trackedEntry, value []byte) error {
 	}
 	previous := entry.value
 	switch {
+	case keyType == xdr.LedgerEntryTypeTtl && !c.isPartial && previous != nil && !c.hasExpired(previous):
+		return newChangeError(entry.key, "it is RESTORED although it has not expired")
 	case keyType == xdr.LedgerEntryTypeTtl || previous == nil && c.isPartial:
 		c.write(entry, value)
 		return nil
@@ -244,6 +246,10 @@ func isPersistent(key []byte) bool {
 	keyType := getKeyType(key)
 	return keyType == xdr.LedgerEntryTypeContractCode ||
 		keyType == xdr.LedgerEntryTypeContractData && xdr.ContractDataDurability(key[len(key)-1]) == xdr.ContractDataDurabilityPersistent
+}
+
+func isTemporary(key []byte) bool {
+	return getKeyType(key) == xdr.LedgerEntryTypeContractData && !isPersistent(key)
 }
 
 // buildBatch returns the net changes to the live list.

@@ -1,8 +1,6 @@
 package meta
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -112,22 +110,14 @@ func getNextBucket(id bucketlist.BucketID, firstLevel int) bucketlist.BucketID {
 // checkEvictedKeys requires pairs of an entry that the protocol evicts and its TTL. A deletion gives
 // the live list the same record as an eviction, but queries serve an evicted entry as restorable.
 func (c *changeSet) checkEvictedKeys(keys [][]byte) error {
-	surplusCounts := map[string]int{} // of each TTL key over its entry
 	for _, key := range keys {
-		switch keyType := getKeyType(key); {
-		case keyType == xdr.LedgerEntryTypeTtl:
-			surplusCounts[string(key)]++
-		case keyType != xdr.LedgerEntryTypeContractData && keyType != xdr.LedgerEntryTypeContractCode, isPersistent(key) && c.version < versionWithHotArchive:
+		canBeArchived := isPersistent(key) && c.version >= versionWithHotArchive
+		if getKeyType(key) != xdr.LedgerEntryTypeTtl && !isTemporary(key) && !canBeArchived {
 			return newChangeError(key, "an entry of this kind cannot be evicted at protocol %d", c.version)
-		default:
-			keyHash := sha256.Sum256(key)
-			surplusCounts[string(append(binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeTtl)), keyHash[:]...))]--
 		}
 	}
-	for _, key := range slices.Sorted(maps.Keys(surplusCounts)) {
-		if surplusCounts[key] != 0 {
-			return newChangeError([]byte(key), "it is not evicted together with its entry")
-		}
+	if key := findUnpairedTTLKey(keys); key != nil {
+		return newChangeError(key, "it is not evicted together with its entry")
 	}
 	return nil
 }
@@ -165,7 +155,7 @@ func (c *changeSet) applyEvictions(list *bucketlist.List, keys [][]byte, setting
 		if entry.value == nil || entry.isWritten && getKeyType(key) == xdr.LedgerEntryTypeTtl {
 			return newChangeError(key, "it is evicted although it does not exist or was just extended")
 		}
-		if getKeyType(key) == xdr.LedgerEntryTypeTtl && binary.BigEndian.Uint32(entry.value[liveUntilOffset:]) >= uint32(c.ledger) {
+		if getKeyType(key) == xdr.LedgerEntryTypeTtl && !c.hasExpired(entry.value) {
 			return newChangeError(key, "it is evicted although it has not expired")
 		}
 		if isPersistent(key) {
