@@ -78,3 +78,8 @@ These are too few runs for a ratio: the versions were not alternated three times
 - **That smaller segments would shorten the sync by themselves.** Uploads fell from 189 to 115 GB, and the time did not change, because one store's bucket set it in both versions.
 - **That a chain of 2M transactions tests lookups.** It fell back to whole snapshots, and hid a search that was linear in a seller's offers. Only the large chain showed it.
 - **That fees measure work.** From protocol 20 they overstate it 90-fold.
+
+## The second set of runs
+
+Three questions needed separate machines again: whether the changes to large objects and first loads reach 0.65 times the release's time when the versions alternate three times;
+what the slowest queries wait for when stores have their own cores and links; and what the closer of a sharded chain waits for with 20M accounts.
