@@ -240,6 +240,7 @@ func TestSimCheckPrintsTheTimeToSyncedBeforeItsCheck(t *testing.T) {
 	check.waitForOutput(t, "synced after 3")
 	check.waitForOutput(t, "content digest at ledger 319, the last generated checkpoint")
 	check.waitForOutput(t, "slowest seconds")
+	check.waitForOutput(t, "data queries from second")
 	close(isPrinted)
 	check.requireExit(t, exitSuccess)
 

@@ -92,6 +92,7 @@ func (c client) send(ctx context.Context, kind, path string, body []byte, consum
 	}
 	if err == nil {
 		defer response.Body.Close()
+		operation.HeadersReceived = time.Since(clockStart)
 		if response.StatusCode == http.StatusOK {
 			operation.Outcome, err = OutcomeOK, consume(response.Body)
 		} else {

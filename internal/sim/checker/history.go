@@ -39,8 +39,10 @@ type Operation struct {
 	// Invoked and Returned are measured on one monotonic clock.
 	Invoked  time.Duration `json:"invoked_ns"`
 	Returned time.Duration `json:"returned_ns"`
-	Outcome  Outcome       `json:"outcome"`
-	Detail   string        `json:"detail,omitempty"` // of an error reply
+	// HeadersReceived, on the same clock, separates the wait for a reply from its transfer. It is 0 without a reply.
+	HeadersReceived time.Duration `json:"headers_received_ns,omitempty"`
+	Outcome         Outcome       `json:"outcome"`
+	Detail          string        `json:"detail,omitempty"` // of an error reply
 	// The reply implies that the watermark was within these bounds at some moment of the request.
 	AtLeast chain.Sequence `json:"watermark_at_least"`
 	AtMost  chain.Sequence `json:"watermark_at_most"`

@@ -60,19 +60,54 @@ func computeQueryStats(operations []*Operation) QueryStats {
 	return stats
 }
 
-// SummarizeQueries returns the statistics of each kind of operation and of each group.
-func SummarizeQueries(history []*Operation) map[string]QueryStats {
-	byGroup := map[string][]*Operation{}
+// summarizeByKey returns the statistics of the operations for which listKeys returns each key.
+func summarizeByKey[Key comparable](history []*Operation, listKeys func(*Operation) []Key) map[Key]QueryStats {
+	byKey := map[Key][]*Operation{}
 	for _, operation := range history {
-		for _, group := range operation.listGroups() {
-			byGroup[group] = append(byGroup[group], operation)
+		for _, key := range listKeys(operation) {
+			byKey[key] = append(byKey[key], operation)
 		}
 	}
-	summary := map[string]QueryStats{}
-	for group, operations := range byGroup {
-		summary[group] = computeQueryStats(operations)
+	summary := map[Key]QueryStats{}
+	for key, operations := range byKey {
+		summary[key] = computeQueryStats(operations)
 	}
 	return summary
+}
+
+// SummarizeQueries returns the statistics of each kind of operation and of each group.
+func SummarizeQueries(history []*Operation) map[string]QueryStats {
+	return summarizeByKey(history, (*Operation).listGroups)
+}
+
+func summarizeDataQueries[Key comparable](history []*Operation, getKey func(*Operation) Key) map[Key]QueryStats {
+	return summarizeByKey(history, func(operation *Operation) []Key {
+		if !slices.Contains(operation.listGroups(), GroupData) {
+			return nil
+		}
+		return []Key{getKey(operation)}
+	})
+}
+
+// SummarizeDataQueriesByEndpoint returns the statistics of the data queries by the base URL that they were sent to.
+func SummarizeDataQueriesByEndpoint(history []*Operation) map[string]QueryStats {
+	return summarizeDataQueries(history, func(operation *Operation) string { return operation.Endpoint })
+}
+
+// SummarizeDataQueriesByPeriod returns the statistics of the data queries that were sent in
+// each period of periodSeconds. The key is the period's first second, counted from start.
+func SummarizeDataQueriesByPeriod(history []*Operation, start time.Time, periodSeconds int) map[int]QueryStats {
+	return summarizeDataQueries(history, func(operation *Operation) int {
+		return periodSeconds * int(math.Floor((operation.Invoked-start.Sub(clockStart)).Seconds()/float64(periodSeconds)))
+	})
+}
+
+// CountRequests returns the number of operations, with or without an answer.
+func (s QueryStats) CountRequests() (count int) {
+	for _, outcomeCount := range s.Outcomes {
+		count += outcomeCount
+	}
+	return count
 }
 
 // SecondStats summarizes the data queries that were sent in one second of a run. The latencies cover answers.
@@ -88,18 +123,12 @@ type SecondStats struct {
 
 // SummarizeDataQueriesBySecond returns one element for each second, counted from start, in which a data query was sent.
 func SummarizeDataQueriesBySecond(history []*Operation, start time.Time) []SecondStats {
-	bySecond := map[int][]*Operation{}
-	for _, operation := range history {
-		if slices.Contains(operation.listGroups(), GroupData) {
-			second := int(math.Floor((operation.Invoked - start.Sub(clockStart)).Seconds()))
-			bySecond[second] = append(bySecond[second], operation)
-		}
-	}
+	bySecond := SummarizeDataQueriesByPeriod(history, start, 1)
 	summary := []SecondStats{}
 	for _, second := range slices.Sorted(maps.Keys(bySecond)) {
-		stats := computeQueryStats(bySecond[second])
+		stats := bySecond[second]
 		summary = append(summary, SecondStats{
-			Second: second, UnixTime: start.Unix() + int64(second), Count: len(bySecond[second]),
+			Second: second, UnixTime: start.Unix() + int64(second), Count: stats.CountRequests(),
 			P99Milliseconds: stats.P99Milliseconds, MaxMilliseconds: stats.MaxMilliseconds,
 			UnavailableCount: stats.Outcomes[OutcomeUnavailable], NoReplyCount: stats.Outcomes[OutcomeNoReply],
 		})

@@ -55,3 +55,20 @@ func TestSummarizeDataQueriesBySecondGroupsByInvocation(t *testing.T) {
 		t.Fatalf("expected %+v, actual %+v", expected, actual)
 	}
 }
+
+func TestSummarizeDataQueriesGroupsByEndpointAndPeriod(t *testing.T) {
+	history := []*Operation{
+		{Endpoint: "a", Kind: kindLedger, Outcome: OutcomeOK, Invoked: 9 * time.Second, Returned: 11 * time.Second},
+		{Endpoint: "a", Kind: kindLedger, Outcome: OutcomeOK, Invoked: 10 * time.Second, Returned: 11 * time.Second},
+		{Endpoint: "b", Kind: kindAccount, Outcome: OutcomeOK, Invoked: 19 * time.Second, Returned: 22 * time.Second},
+		{Endpoint: "c", Kind: kindStatus, Outcome: OutcomeOK, Invoked: 30 * time.Second, Returned: 31 * time.Second},
+	}
+	hasMaximum := func(stats QueryStats, milliseconds float64) bool { return stats.MaxMilliseconds == milliseconds }
+	byEndpoint, byPeriod := SummarizeDataQueriesByEndpoint(history), SummarizeDataQueriesByPeriod(history, clockStart, 10)
+	if expected := map[string]float64{"a": 2000, "b": 3000}; !maps.EqualFunc(byEndpoint, expected, hasMaximum) {
+		t.Errorf("by endpoint: expected maxima %v, actual %+v", expected, byEndpoint)
+	}
+	if expected := map[int]float64{0: 2000, 10: 3000}; !maps.EqualFunc(byPeriod, expected, hasMaximum) {
+		t.Errorf("by period: expected maxima %v, actual %+v", expected, byPeriod)
+	}
+}

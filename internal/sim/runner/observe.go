@@ -85,6 +85,7 @@ func Observe(ctx context.Context, options ObserveOptions) (*ObserveReport, error
 	report.QueryReport = newQueryReport(history, options.Start)
 	table := tabwriter.NewWriter(options.Output, 0, 0, 2, ' ', 0)
 	report.writeRows(table)
+	report.writeLatencyTables(table, history, options.Start)
 	if err = table.Flush(); err == nil && options.HistoryPath != "" {
 		err = saveHistory(options.HistoryPath, history, status)
 	}
