@@ -34,7 +34,7 @@ var horizonCodes = map[string]string{
 
 // formatName converts the name of an enumerator, less prefix, from MixedCaps to snake case.
 func formatName(name, prefix string) string {
-	var converted []byte
+	converted := make([]byte, 0, 64)
 	for index, character := range strings.TrimPrefix(name, prefix) {
 		if index > 0 && unicode.IsUpper(character) {
 			converted = append(converted, '_')

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"time"
 
+	"github.com/stellar/go-stellar-sdk/amount"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
@@ -58,8 +59,17 @@ func (f Fields) setAsset(prefix string, asset ledgerview.Asset) Fields {
 // setPrice leaves out the decimal of a fraction with the denominator 0.
 func (f Fields) setPrice(name string, price xdr.Price) {
 	if f[name+"_r"] = (Fields{"n": price.N, "d": price.D}); price.D != 0 {
-		f[name] = big.NewRat(int64(price.N), int64(price.D)).FloatString(7)
+		f[name] = formatPrice(price)
 	}
+}
+
+// formatPrice rounds a fraction to 7 digits, and a half away from zero. big.Rat, which does the same, takes microseconds.
+func formatPrice(price xdr.Price) string {
+	numerator, denominator := int64(price.N), int64(price.D)
+	if numerator < 0 || denominator < 0 {
+		return big.NewRat(numerator, denominator).FloatString(7)
+	}
+	return movement.FormatAmount((2*amount.One*numerator + denominator) / (2 * denominator))
 }
 
 var (

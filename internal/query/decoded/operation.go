@@ -11,6 +11,9 @@ import (
 	"ledgersync/internal/stellar/movement"
 )
 
+// typicalFieldCount is enough for a payment or an offer, so that their maps do not grow.
+const typicalFieldCount = 20
+
 // operation builds the fields of one operation.
 type operation struct {
 	Fields
@@ -26,9 +29,9 @@ type operation struct {
 func DescribeOperation(transaction *movement.Transaction, index int) (Fields, error) {
 	body := &transaction.Envelope.Operations()[index].Body
 	o := operation{
-		Fields:      Fields{"type": formatName(body.Type.String(), "OperationType"), "type_i": int32(body.Type), "result_code": nil},
-		transaction: transaction, index: index, source: transaction.GetOperationSource(index),
+		Fields: make(Fields, typicalFieldCount), transaction: transaction, index: index, source: transaction.GetOperationSource(index),
 	}
+	o.Fields["type"], o.Fields["type_i"], o.Fields["result_code"] = formatName(body.Type.String(), "OperationType"), int32(body.Type), nil
 	o.setAccount("source_account", o.source)
 	if results, _ := transaction.Result.OperationResults(); index < len(results) {
 		code, err := formatOperationCode(&results[index])
