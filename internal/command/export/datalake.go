@@ -1,13 +1,11 @@
 package export
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"runtime"
 	"slices"
@@ -15,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/source/ownership"
@@ -51,12 +48,9 @@ type lakeExporter struct {
 // Running it again keeps the valid objects and adds the rest. It replaces an object in which an
 // earlier release wrote the canonical form instead of the core form. Summary.Checkpoint is the last ledger.
 func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options, layout LakeLayout) (Summary, error) {
-	status, err := client.GetStatus(ctx)
+	status, err := getStatusWithMeta(ctx, client)
 	if err != nil {
 		return Summary{}, err
-	}
-	if !engine.GetCapabilities(status.Identity.Engine).Has(chain.CapabilityMeta) {
-		return Summary{}, fmt.Errorf("the node has no meta, because it runs with --engine %s; use --format archive", status.Identity.Engine)
 	}
 	store, err := objectstore.Open(options.Directory)
 	if err != nil {
@@ -130,70 +124,14 @@ func (e *lakeExporter) resolveConfig(ctx context.Context, passphrase string, lay
 	return isNew, err
 }
 
-// digestChain computes the content digest of consecutive ledgers from the start of a checkpoint.
-type digestChain struct {
-	next                                 chain.Sequence
-	previousCheckpoint, running, content chain.Hash
-	converter                            ledgermeta.Converter
-}
-
-// addLedger takes meta in the core form, or in the canonical form as an earlier release serves and exports it. It returns the core form.
-func (d *digestChain) addLedger(meta []byte) (coreMeta []byte, _ error) {
-	coreMeta = meta
-	canonical, err := d.converter.RevertToCanonicalForm(meta)
-	if err == nil && bytes.Equal(meta, canonical) {
-		coreMeta, err = ledgermeta.ConvertToCoreForm(meta)
-	}
-	var hash chain.Hash
-	if err == nil {
-		hash, err = ledgermeta.GetLedgerHash(meta)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("meta of ledger %d: %w", d.next, err)
-	}
-	d.running = chain.ComputeRunningDigest(d.running, &chain.Ledger{Sequence: d.next, Hash: hash, Meta: canonical})
-	if d.content = chain.ComputeContentDigest(d.previousCheckpoint, d.running); d.next.IsCheckpoint() {
-		d.previousCheckpoint = d.content
-	}
-	d.next++
-	return coreMeta, nil
-}
-
-// readMeta adds the node's meta up to last to digests, and passes its core form to visit.
-func (e *lakeExporter) readMeta(ctx context.Context, digests *digestChain, last chain.Sequence, visit func(meta []byte)) error {
-	first := digests.next
-	if first > last {
-		return nil
-	}
-	return e.client.Get(ctx, fmt.Sprintf("/v1/meta?from=%d&to=%d", first, last), func(body io.Reader) error {
-		records := archive.NewRecordReader(bufio.NewReader(body), archive.MaxLedgerBytes)
-		for ledger := first; ledger <= last; ledger++ {
-			meta, err := records.AppendNext(nil)
-			if err == nil && ledger == digests.next { // A repeated request starts from first again.
-				if meta, err = digests.addLedger(meta); err == nil {
-					visit(meta)
-				}
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 // exportLakeGroup exports whole batches.
 func (e *lakeExporter) exportLakeGroup(ctx context.Context, ledgers chain.Range) error {
 	top, err := e.client.GetHeader(ctx, ledgers.Last)
 	if err != nil {
 		return err
 	}
-	base, err := e.client.GetHeader(ctx, ledgers.First.CheckpointRange().First-1)
+	digests, err := e.startDigestChain(ctx, ledgers.First)
 	if err != nil {
-		return err
-	}
-	digests := digestChain{next: base.Sequence + 1, previousCheckpoint: base.ContentDigest}
-	if err := e.readMeta(ctx, &digests, ledgers.First-1, func([]byte) {}); err != nil {
 		return err
 	}
 	// The content digest does not cover added events, so such objects are compared with the node's.
@@ -319,20 +257,18 @@ func (e *lakeExporter) countWrong(first chain.Sequence) {
 func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, ledgers chain.Range, expected chain.Hash) error {
 	var objects []lakeObject
 	var records [][]byte
-	var encodingError error
-	err := e.readMeta(ctx, &digests, ledgers.Last, func(meta []byte) {
-		records = append(records, meta)
-		if batch := e.config.GetBatchRange(digests.next - 1); len(records) == batch.Count() {
-			object, err := e.encodeObject(batch.First, records)
-			encodingError = cmp.Or(encodingError, err)
-			objects, records = append(objects, object), records[:0]
+	err := e.readMeta(ctx, &digests, ledgers.Last, func(meta []byte) error {
+		records = append(records, bytes.Clone(meta))
+		batch := e.config.GetBatchRange(digests.next - 1)
+		if len(records) < batch.Count() {
+			return nil
 		}
-	})
-	if err = cmp.Or(err, encodingError); err != nil {
+		object, err := e.encodeObject(batch.First, records)
+		objects, records = append(objects, object), records[:0]
 		return err
-	}
-	if digests.content != expected {
-		return fmt.Errorf("the node's meta of ledgers %s gives the content digest %s, expected %s", ledgers, digests.content, expected)
+	})
+	if err = cmp.Or(err, digests.checkContent(ledgers, expected)); err != nil {
+		return err
 	}
 	for _, current := range objects {
 		path := e.config.GetPath(current.first)

@@ -1,6 +1,7 @@
 // Package export copies a node's stitched history into a standard archive
 // directory. It checks every file against the node's header chain, keeps the
 // valid files that the directory already has, and writes the root state last.
+// It also exports meta as a data lake, and decoded rows as Parquet tables.
 package export
 
 import (
@@ -54,6 +55,8 @@ type Options struct {
 
 // Summary counts the work of an export.
 type Summary struct {
+	// FirstLedger is set by RunParquet.
+	FirstLedger chain.Sequence
 	// Checkpoint is the last ledger of the archive.
 	Checkpoint chain.Sequence
 	// CheckpointHash is its hash, which the file TrustedHashesName of the archive also holds if HasTrustedHashes is true.

@@ -1,0 +1,144 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"ledgersync/internal/command/warehouse"
+	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/chain"
+)
+
+var parquetKeyPattern = regexp.MustCompile(`^[a-z]+/[0-9]{10}\.parquet$`)
+
+func getParquetKey(table string, partitionStart chain.Sequence) string {
+	return fmt.Sprintf("%s/%010d.parquet", table, partitionStart)
+}
+
+// inspectOutput lists the existing files, and sets ledgersPerFile. It refuses an output of another layout, schema or chain.
+func (e *parquetExporter) inspectOutput(ctx context.Context, requestedLedgersPerFile uint32) error {
+	e.fileSizes = map[string]int64{}
+	for _, table := range warehouse.Tables {
+		if err := e.store.List(ctx, table, func(key string, sizeBytes int64) {
+			if parquetKeyPattern.MatchString(key) {
+				e.fileSizes[key] = sizeBytes
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	key, sample, err := e.findSample(ctx)
+	if err != nil {
+		return err
+	}
+	e.ledgersPerFile = chain.Sequence(cmp.Or(requestedLedgersPerFile, sample.LedgersPerFile, DefaultLedgersPerFile))
+	if key != "" {
+		err = e.checkDescription(ctx, key, &sample)
+	}
+	if directory, isDirectory := e.store.(*objectstore.Directory); isDirectory && err == nil {
+		return directory.DeleteTemporaryFiles(ctx)
+	}
+	return err
+}
+
+// findSample returns the intact file with the highest ledgers up to the watermark, whose hash covers all before them.
+// If there is none, it returns any intact file, or else no key.
+func (e *parquetExporter) findSample(ctx context.Context) (sampleKey string, sample warehouse.Description, _ error) {
+	keys := slices.SortedFunc(maps.Keys(e.fileSizes), func(a, b string) int {
+		return strings.Compare(b[strings.IndexByte(b, '/'):], a[strings.IndexByte(a, '/'):])
+	})
+	if index := slices.IndexFunc(keys, func(key string) bool {
+		return key <= getParquetKey(key[:strings.IndexByte(key, '/')], e.watermark)
+	}); index > 0 {
+		keys = keys[index:]
+	}
+	for _, key := range keys {
+		description, isIntact, err := e.readDescription(ctx, key)
+		if err != nil {
+			return "", sample, err
+		}
+		if !isIntact {
+			continue
+		}
+		if sampleKey, sample = key, description; sample.LastLedger <= e.watermark {
+			break
+		}
+	}
+	return sampleKey, sample, nil
+}
+
+// describePartition returns the descriptions of a partition's intact files.
+func (e *parquetExporter) describePartition(ctx context.Context, start chain.Sequence) (descriptions []warehouse.Description, _ error) {
+	for _, table := range warehouse.Tables {
+		key := getParquetKey(table, start)
+		description, isIntact, err := e.readDescription(ctx, key)
+		if isIntact && !slices.Contains(descriptions, description) {
+			err = e.checkDescription(ctx, key, &description)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isIntact {
+			descriptions = append(descriptions, description)
+		}
+	}
+	return descriptions, nil
+}
+
+// readDescription reports an absent file, and one without a valid footer, as not intact.
+func (e *parquetExporter) readDescription(ctx context.Context, key string) (_ warehouse.Description, isIntact bool, _ error) {
+	sizeBytes, isPresent := e.fileSizes[key]
+	if !isPresent {
+		return warehouse.Description{}, false, nil
+	}
+	content := &readAtErrorRecorder{input: objectstore.NewReaderAt(ctx, e.store, key)}
+	description, err := warehouse.ReadDescription(content, sizeBytes)
+	if errors.Is(err, warehouse.ErrNoDescription) {
+		return description, false, fmt.Errorf("%s is another program's file: %w; give a new location", key, err)
+	}
+	return description, err == nil && content.err == nil, content.err
+}
+
+// readAtErrorRecorder is errorRecorder for random access.
+type readAtErrorRecorder struct {
+	input io.ReaderAt
+	err   error
+}
+
+func (r *readAtErrorRecorder) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < 0 { // The footer of a truncated file.
+		return 0, io.ErrUnexpectedEOF
+	}
+	count, err := r.input.ReadAt(buffer, offset)
+	if err != io.EOF && err != io.ErrUnexpectedEOF { //nolint:errorlint // A wrapped one is a lost connection.
+		r.err = cmp.Or(r.err, err)
+	}
+	return count, err
+}
+
+// checkDescription returns an error unless this export could have written the file key.
+func (e *parquetExporter) checkDescription(ctx context.Context, key string, description *warehouse.Description) error {
+	switch {
+	case description.SchemaVersion != warehouse.SchemaVersion:
+		return fmt.Errorf("%s has schema version %d, expected %d; give a new location", key, description.SchemaVersion, warehouse.SchemaVersion)
+	case chain.Sequence(description.LedgersPerFile) != e.ledgersPerFile:
+		return fmt.Errorf("%s was written with --ledgers-per-file %d, not %d", key, description.LedgersPerFile, e.ledgersPerFile)
+	case key != getParquetKey(key[:strings.IndexByte(key, '/')], e.getPartitionStart(description.FirstLedger)):
+		return fmt.Errorf("%s starts at ledger %d, which is not in the partition that its name gives", key, description.FirstLedger)
+	case description.LastLedger > e.watermark:
+		return fmt.Errorf("%s ends at ledger %d, beyond the node's watermark %d", key, description.LastLedger, e.watermark)
+	}
+	header, err := e.client.GetHeader(ctx, description.LastLedger)
+	if err == nil && header.Hash != description.LastLedgerHash {
+		return fmt.Errorf("it holds another chain: in %s ledger %d has the hash %s, and the node has %s",
+			key, description.LastLedger, description.LastLedgerHash, header.Hash)
+	}
+	return err
+}
