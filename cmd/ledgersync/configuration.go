@@ -24,7 +24,7 @@ func makeConfigurable(command *cobra.Command) *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		section := command.Name()
 		if slices.Contains(configurationSections, section) {
-			ignoreHangups()
+			logHangups()
 		}
 		if section == "check" { // it checks what sync and the coordinators would use
 			section = config.SyncSection
@@ -40,15 +40,20 @@ func makeConfigurable(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-// ignoreHangups keeps this process running at SIGHUP, which operators and log rotation send to a server as a request to reload.
-func ignoreHangups() {
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGHUP)
+// logHangups keeps this process running at SIGHUP, which operators and log rotation send to a server as a request to reload.
+func logHangups() {
+	signals := subscribeToHangups()
 	go func() {
 		for range signals {
-			slog.Warn("ignoring SIGHUP; restart this process to apply a changed configuration, token or certificate")
+			slog.Info("received SIGHUP, which reloads only the tokens and the certificate of a query endpoint")
 		}
 	}()
+}
+
+func subscribeToHangups() <-chan os.Signal {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	return signals
 }
 
 // applyConfiguration fills flags from the environment and from section of the configuration file.

@@ -19,7 +19,7 @@ func TestHangupEndsNoRole(t *testing.T) {
 	supervisor.waitForOutput(t, "Query endpoint: ")
 	for _, process := range append(processes, supervisor) {
 		requireNoError(t, process.Process.Signal(syscall.SIGHUP))
-		process.waitForOutput(t, "ignoring SIGHUP")
+		process.waitForOutput(t, "received SIGHUP")
 	}
 	cluster.requireSynced(source)
 }

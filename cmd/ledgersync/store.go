@@ -19,6 +19,7 @@ import (
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/query"
+	"ledgersync/internal/query/access"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"
 )
@@ -71,7 +72,8 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	if err := config.CheckNodeID(options.nodeID); err != nil {
 		return newUsageError("%w", err)
 	}
-	access, err := options.query.LoadAccess()
+	hangups := subscribeToHangups()
+	protection, err := options.query.LoadAccess()
 	if err != nil {
 		return newUsageError("%w", err)
 	}
@@ -92,7 +94,12 @@ func runStore(ctx context.Context, options *storeOptions) error {
 		return err
 	}
 	defer queryListener.Close()
-	slog.Info("serving queries", "url", access.FormatURL(queryListener))
+	guard, stopGuard, err := options.startGuard(protection, hangups)
+	if err != nil {
+		return err
+	}
+	defer stopGuard()
+	slog.Info("serving queries", "url", protection.FormatURL(queryListener))
 	return options.run(ctx, func(ctx context.Context) error {
 		return store.Run(ctx, store.Options{
 			NodeID: options.nodeID, Name: options.name, Directory: options.directory, Listener: listener, Address: options.advertise,
@@ -101,12 +108,27 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations, RequestMemoryBytes: queryBytes,
 			ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
 				handler := query.NewHandler(source, query.Options{
-					BearerToken: access.Token, CloneHandler: cloneHandler, CORSOrigins: access.CORSOrigins, MemoryBytes: queryBytes,
+					Guard: guard, CloneHandler: cloneHandler, CORSOrigins: protection.CORSOrigins, MemoryBytes: queryBytes,
 				})
-				return endpoint.Serve(ctx, queryListener, access.Certificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))
+				return endpoint.Serve(ctx, queryListener, protection.GetCertificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))
 			},
 		})
 	})
+}
+
+// startGuard writes the access log and reloads the files of protection, until stop is called.
+func (o *storeOptions) startGuard(protection *config.Access, hangups <-chan os.Signal) (guard access.Guard, stop func(), err error) {
+	guard.GetTokens = protection.GetTokens
+	if guard.Log, err = o.query.OpenAccessLog(o.name); err != nil {
+		return guard, nil, newUsageError("%w", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go protection.WatchFiles(ctx, hangups, prometheus.DefaultRegisterer)
+	stopLog := guard.Log.Start(prometheus.DefaultRegisterer)
+	return guard, func() {
+		cancel()
+		stopLog()
+	}, nil
 }
 
 // minPreparedHeapBytes is the heap growth below which queries see no stall.

@@ -60,10 +60,13 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 			return prepareOutput(command, "--audit-report", auditReportPath)
 		}
 	}
+	options.Hangups = subscribeToHangups()
 	access, err := options.Spec.Query.LoadAccess()
 	if err != nil {
 		return newUsageError("%w", err)
 	}
+	// The stores reload the files themselves. This reports the result here too.
+	go access.WatchFiles(command.Context(), subscribeToHangups(), nil)
 	options.Spec.WorkerMemoryMB, options.Spec.Environment = int(workerMemoryMB), listLogVariables(command)
 	if options.Spec.RoleEnvironment, err = listRoleVariables(command); err != nil {
 		return err

@@ -71,7 +71,7 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	// A cache cannot detect the truncation of a reply that has neither a length nor chunks.
 	if isCacheable && requestedPath != archive.RootStatePath && (content.ReadSeeker != nil || supportsChunks(request)) {
 		scope := "public"
-		if h.options.BearerToken != "" {
+		if h.options.Guard.RequiresToken() {
 			scope = "private"
 		}
 		header.Set("Cache-Control", scope+", max-age=31536000, immutable")

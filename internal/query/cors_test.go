@@ -26,7 +26,7 @@ func TestOnlyConfiguredOriginsMayCallRPC(t *testing.T) {
 	} {
 		request, response := httptest.NewRequest(test.method, test.path, strings.NewReader("{}")), httptest.NewRecorder()
 		request.Header.Set("Origin", origin)
-		query.NewHandler(nil, query.Options{BearerToken: "token", CORSOrigins: test.origins}).ServeHTTP(response, request)
+		query.NewHandler(nil, query.Options{Guard: newGuard(t, "token"), CORSOrigins: test.origins}).ServeHTTP(response, request)
 		if actual := response.Header().Get("Access-Control-Allow-Origin"); actual != test.expectedOrigin || response.Code != test.expectedCode {
 			t.Errorf("%+v: actual status %d and origin %q", test, response.Code, actual)
 		}

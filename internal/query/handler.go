@@ -6,13 +6,10 @@ package query
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	_ "embed" // openapi.json
 	"io"
 	"iter"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +19,8 @@ import (
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/admission"
+	"ledgersync/internal/query/access"
 	"ledgersync/internal/query/horizon"
-	"ledgersync/internal/query/statuspage"
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -89,8 +86,8 @@ type Backend interface {
 
 // Options configures a Handler. A zero field selects its default.
 type Options struct {
-	// BearerToken, if not empty, is required on every request but the probes.
-	BearerToken string
+	// Guard has the tokens and the access log.
+	Guard access.Guard
 	// CloneHandler, if not nil, serves the stored files to clones and backups.
 	CloneHandler http.Handler
 	// RequestTimeout bounds the time to compute a reply. The default is 10 s.
@@ -110,7 +107,7 @@ type Options struct {
 type Handler struct {
 	backend Backend
 	options Options
-	mux     *http.ServeMux
+	mux     router
 
 	genesisEntry atomic.Pointer[[]byte] // computed on first use
 	shadows      segment.ShadowCache
@@ -133,7 +130,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	options.MinConcurrentRequests = cmp.Or(options.MinConcurrentRequests, getDefaultMinConcurrentRequests())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())
 	h := &Handler{
-		backend: backend, options: options, mux: http.NewServeMux(),
+		backend: backend, options: options,
 		memory: admission.NewBudget(options.MemoryBytes), streamMemory: admission.NewBudget(options.MemoryBytes),
 		bodyMemory: admission.NewBudget(bodyMemoryBytes), parserMemory: admission.NewBudget(bodyMemoryBytes),
 	}
@@ -169,7 +166,9 @@ func NewHandler(backend Backend, options Options) *Handler {
 	return h
 }
 
-func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (h *Handler) ServeHTTP(output http.ResponseWriter, request *http.Request) {
+	writer, isComplete := h.beginExchange(output, request), false
+	defer func() { writer.End(isComplete) }()
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	switch {
@@ -177,32 +176,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		failure := newArgumentError("request URI has %d bytes, the limit is %d", len(request.RequestURI), maxRequestURIBytes)
 		writeRefusal(writer, request, failure)
 	case h.applyCORS(writer, request):
-	case !h.isAuthorized(request):
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-		if request.URL.Path == "/" {
-			statuspage.WritePage(writer, http.StatusUnauthorized) // it has no data, and asks for the token
-			return
-		}
-		writeRefusal(writer, request, &apiError{http.StatusUnauthorized, "unauthenticated", "the Authorization header has no valid bearer token"})
 	default:
-		h.mux.ServeHTTP(writer, request)
+		h.mux.serveExchange(writer, request)
 	}
-}
-
-func (h *Handler) isAuthorized(request *http.Request) bool {
-	if h.options.BearerToken == "" || request.URL.Path == "/healthz" || request.URL.Path == "/readyz" {
-		return true
-	}
-	// Clients that take only a URL, such as archive tools, send its password by basic authentication.
-	_, token, isBasic := request.BasicAuth()
-	if scheme, credentials, _ := strings.Cut(request.Header.Get("Authorization"), " "); !isBasic && strings.EqualFold(scheme, "Bearer") {
-		token = credentials
-	}
-	if token == "" && horizon.HasPathPrefix(request) {
-		token = request.Header.Get("X-Auth-Token") // the option authToken of the JavaScript SDK
-	}
-	expected, actual := sha256.Sum256([]byte(h.options.BearerToken)), sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(expected[:], actual[:]) == 1
+	isComplete = true
 }
 
 func serveUnknownRoute(writer http.ResponseWriter, request *http.Request) {

@@ -179,7 +179,7 @@ func TestNodeWithoutMetaSaysSo(t *testing.T) {
 
 func TestBearerToken(t *testing.T) {
 	t.Parallel()
-	node := startNode(t, nodeOptions{Options: query.Options{BearerToken: "secret"}})
+	node := startNode(t, nodeOptions{Options: query.Options{Guard: newGuard(t, "secret")}})
 	file := "/archive/" + archive.GetCheckpointPath(archive.CategoryLedger, 63)
 	for _, test := range []struct {
 		path, authorization string

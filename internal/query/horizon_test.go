@@ -168,7 +168,7 @@ func TestJavaScriptHorizonClient(t *testing.T) {
 	if _, err := os.Stat("testdata/javascript/node_modules"); err != nil {
 		testutil.SkipWithoutTool(t, "the JavaScript SDK is not in testdata/javascript/node_modules")
 	}
-	node := startNode(t, nodeOptions{Options: query.Options{BearerToken: "secret"}})
+	node := startNode(t, nodeOptions{Options: query.Options{Guard: newGuard(t, "secret")}})
 	payments := node.listClassicPayments(t, testWatermark)
 	account := findBusiestRecipient(payments)
 	command := exec.CommandContext(t.Context(), testutil.FindTool(t, "node"), "testdata/javascript/check_horizon.js",
@@ -273,7 +273,7 @@ func (n *testNode) requireStatus(path string, expected int, headers ...string) t
 
 func TestHorizonRefusalsAreProblems(t *testing.T) {
 	t.Parallel()
-	node := startNode(t, nodeOptions{Options: query.Options{BearerToken: "secret", CORSOrigins: []string{"https://app.example"}}})
+	node := startNode(t, nodeOptions{Options: query.Options{Guard: newGuard(t, "secret"), CORSOrigins: []string{"https://app.example"}}})
 	for path, expected := range map[string]int{
 		"/horizon/ledgers?x=" + strings.Repeat("x", 5000): 400, "/horizon/ledgers?cursor=%zz": 400, "/horizon/ledgers?min_ledger=x": 400,
 		"/horizon/ledgers?min_ledger=201": 503, "/horizon/effects": 501, "/horizon/operations?liquidity_pool_id=1": 501,

@@ -133,7 +133,7 @@ func TestPageListsEveryMovementAndRefusesAReversedRange(t *testing.T) {
 func TestPageTakesANonASCIITokenOnANodeWithoutMeta(t *testing.T) {
 	t.Parallel()
 	const token = "grüße-0123456789abcdef"
-	node := startNode(t, nodeOptions{hasNoMeta: true, Options: query.Options{BearerToken: token}})
+	node := startNode(t, nodeOptions{hasNoMeta: true, Options: query.Options{Guard: newGuard(t, token)}})
 	page := browser.Open(t, node.url+"#q="+node.getRootAddress())
 	page.WaitForText("#token-label", "requires its bearer token")
 	page.Submit("#token-input", token)

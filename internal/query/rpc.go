@@ -13,6 +13,7 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/platform/jsonreply"
+	"ledgersync/internal/query/access"
 )
 
 // rpcMethod is one method of Stellar RPC. It has either call or writePage.
@@ -98,6 +99,8 @@ func (h *Handler) serveRPC(output http.ResponseWriter, httpRequest *http.Request
 		writeJSON(output, http.StatusOK, rpcResponse{Version: jrpc2.Version, Error: convertToRPCError(body.err)})
 		return
 	}
+
+	output.(*access.Exchange).ChargeBatch(len(body.requests))
 
 	// Responses are written one by one, so a batch holds the memory of one method.
 	writer, responseCount := h.newReplyWriter(output, httpRequest), 0

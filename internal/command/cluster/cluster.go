@@ -150,6 +150,20 @@ func (c *Cluster) ListProcesses(role string) []*Process {
 	return slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return process.Role != role })
 }
 
+// ForwardToStores sends each of signals to the running stores, until Stop.
+func (c *Cluster) ForwardToStores(signals <-chan os.Signal) {
+	for {
+		select {
+		case signal := <-signals:
+			for _, store := range c.ListProcesses(RoleStore) {
+				_ = store.SendSignal(signal) // A store that is not running reads its files when it starts.
+			}
+		case <-c.stopped:
+			return
+		}
+	}
+}
+
 // Observation is a status and the time at which it was requested.
 type Observation struct {
 	*protocol.Status

@@ -13,7 +13,7 @@ import (
 )
 
 // protectionFlags protect the query endpoint. Ignoring one would leave the endpoint open.
-var protectionFlags = []string{"token-file", "tls-certificate", "tls-key"}
+var protectionFlags = []string{"token-file", "tls-certificate", "tls-key", "access-log"}
 
 // CheckLocalPath returns an error that names subject if path is a URL.
 func CheckLocalPath(subject, path string) error {

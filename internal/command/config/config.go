@@ -135,7 +135,7 @@ func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error 
 			}
 			if _, isPath := flag.Annotations[pathAnnotation]; isPath {
 				for index, value := range values {
-					if value != "" && !filepath.IsAbs(value) && objectstore.GetScheme(value) == "" {
+					if isRelativePath(value) {
 						values[index] = joinPath(filepath.Dir(path), value)
 					}
 				}
@@ -146,6 +146,11 @@ func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error 
 		}
 	}
 	return nil
+}
+
+// isRelativePath is false for "-", which names standard output.
+func isRelativePath(value string) bool {
+	return value != "" && value != "-" && !filepath.IsAbs(value) && objectstore.GetScheme(value) == ""
 }
 
 // joinPath is filepath.Join, except that a colon in directory does not make the result look like a URL.

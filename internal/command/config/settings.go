@@ -2,20 +2,15 @@ package config
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/url"
-	"os"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/pflag"
 
 	"ledgersync/internal/platform/endpoint"
-	"ledgersync/internal/platform/textfile"
 	"ledgersync/internal/wire/transport"
 )
 
@@ -90,7 +85,7 @@ func (m *Membership) checkAddresses() error {
 type Query struct {
 	Listen                         string
 	TLSCertificateFile, TLSKeyFile string
-	TokenFile                      string
+	TokenFile, AccessLog           string
 	BackupLocations                []string
 	CORSOrigins                    []string
 	MemoryMB                       uint32 // 0 selects the default
@@ -101,76 +96,15 @@ func (q *Query) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&q.Listen, "listen", q.Listen, "`HOST:PORT` of the query endpoint (default "+DefaultQueryAddress+", or a free port if that is in use)")
 	flags.StringVar(&q.TLSCertificateFile, "tls-certificate", q.TLSCertificateFile, "PEM `file` with the certificate chain of the query endpoint")
 	flags.StringVar(&q.TLSKeyFile, "tls-key", q.TLSKeyFile, "PEM `file` with the key of --tls-certificate")
-	flags.StringVar(&q.TokenFile, "token-file", q.TokenFile, "`file` with the bearer token that queries must present")
+	flags.StringVar(&q.TokenFile, "token-file", q.TokenFile, "`file` with the bearer token, or the named tokens, that queries must present")
+	flags.StringVar(&q.AccessLog, "access-log", q.AccessLog, "`file` that receives a line of JSON for each query, or - for standard output")
 	flags.StringArrayVar(&q.CORSOrigins, "cors-origin", q.CORSOrigins,
 		"`origin`, such as https://app.example, or *, that may call /rpc and /horizon (repeatable)")
 	flags.Uint32Var(&q.MemoryMB, "query-memory-mb", q.MemoryMB, "memory for all queries in progress on one store, in `MiB` (default: an eighth of the memory, from 128 to 4096)")
 	flags.StringArrayVar(&q.BackupLocations, "backup-location", q.BackupLocations,
 		"`location` to which, or below which, the backup command may have the stores upload: "+
 			"a directory, or an s3 or gs URL (repeatable; default: none)")
-	MarkPaths(flags, "backup-location", "tls-certificate", "tls-key", "token-file")
-}
-
-// Access is the protection of the query port. Its zero value is plain HTTP without a token.
-type Access struct {
-	Certificate *tls.Certificate
-	Token       string
-	// CORSOrigins is in the form in which a browser sends an origin.
-	CORSOrigins []string
-}
-
-// FormatURL returns the base URL of the query port at listener.
-func (a Access) FormatURL(listener net.Listener) string {
-	if a.Certificate != nil {
-		return "https://" + listener.Addr().String()
-	}
-	return "http://" + listener.Addr().String()
-}
-
-// LoadAccess reads the certificate and the token, and validates the origins.
-func (q *Query) LoadAccess() (access Access, err error) {
-	if err := q.ResolveBackupLocations(); err != nil {
-		return access, err
-	}
-	if (q.TLSCertificateFile == "") != (q.TLSKeyFile == "") {
-		return access, fmt.Errorf("--tls-certificate is %q and --tls-key is %q, expected both or neither", q.TLSCertificateFile, q.TLSKeyFile)
-	}
-	if q.TLSCertificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(q.TLSCertificateFile, q.TLSKeyFile)
-		if err != nil {
-			return access, fmt.Errorf("--tls-certificate %s with --tls-key %s: %w", q.TLSCertificateFile, q.TLSKeyFile, err)
-		}
-		access.Certificate = &certificate
-	}
-	for _, text := range q.CORSOrigins {
-		origin, err := parseOrigin(text)
-		if err != nil {
-			return access, err
-		}
-		access.CORSOrigins = append(access.CORSOrigins, origin)
-	}
-	if q.TokenFile != "" {
-		access.Token, err = ReadToken("--token-file", q.TokenFile)
-	} else if os.Getenv(TokenVariable) != "" {
-		slog.Warn("the query endpoint requires no token: " + TokenVariable + " is only for clients; give --token-file")
-	}
-	return access, err
-}
-
-// ReadToken returns the bearer token in the file at path. Errors name flagName.
-func ReadToken(flagName, path string) (string, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return "", fmt.Errorf("%s: %w", flagName, err)
-	}
-	if content, err = textfile.Decode(content); err != nil {
-		return "", fmt.Errorf("%s %s: %w", flagName, path, err)
-	}
-	token := strings.TrimSpace(string(content))
-	if token == "" || strings.ContainsFunc(token, unicode.IsControl) {
-		return "", fmt.Errorf("%s %s is empty or has several lines, expected a bearer token", flagName, path)
-	}
-	return token, nil
+	MarkPaths(flags, "backup-location", "tls-certificate", "tls-key", "token-file", "access-log")
 }
 
 // GetLocalURL returns the URL at which the machine that serves q reaches it.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -27,7 +28,9 @@ type Options struct {
 	Directory string
 	Spec      cluster.Spec // its Anchors and QueryListener are set by Run
 	// Listen opens the query endpoint and returns it with its URL.
-	Listen         func() (*net.TCPListener, string, error)
+	Listen func() (*net.TCPListener, string, error)
+	// Hangups, if not nil, delivers the signals that are passed on to the stores.
+	Hangups        <-chan os.Signal
 	ExitWhenSynced bool
 	// PrepareAuditReport, if set, is called before any work. It returns the function that writes the report when the sync ends.
 	PrepareAuditReport func() (func(write func(io.Writer) error) error, error)
@@ -102,6 +105,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer processes.Stop()
 	processes.Start()
+	go processes.ForwardToStores(options.Hangups)
 	go processes.RemoveRetiredCoordinators(ctx)
 	fmt.Fprintf(options.Diagnostics, "Query endpoint: %s\nCoordinators: %d, stores: %d, workers: %d. Logs: %s\n",
 		url, spec.Coordinators, spec.Node.Stores, spec.Node.Workers, directory.GetLogDirectory())

@@ -18,7 +18,8 @@ func TestHandlerWritesWithoutWaitingForAPausedClient(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
 	template := httptest.NewTLSServer(nil) // supplies a certificate and its root
 	defer template.Close()
-	for scheme, certificate := range map[string]*tls.Certificate{"http://": nil, "https://": &template.TLS.Certificates[0]} {
+	getCertificate := func() *tls.Certificate { return &template.TLS.Certificates[0] }
+	for scheme, certificate := range map[string]CertificateFunc{"http://": nil, "https://": getCertificate} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)

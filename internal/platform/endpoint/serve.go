@@ -16,14 +16,17 @@ const (
 	readTimeout = 10 * time.Second
 )
 
-// Serve serves handler until ctx ends, with TLS if certificate is not nil. It
+// CertificateFunc returns the certificate for a new connection. It is safe for concurrent use.
+type CertificateFunc func() *tls.Certificate
+
+// Serve serves handler until ctx ends, with TLS if getCertificate is not nil. It
 // then closes the listener and every connection, and returns nil. It limits the
 // connections, the request headers and the time to read a request and to write a reply; handler limits the size of a body.
-func Serve(ctx context.Context, listener net.Listener, certificate *tls.Certificate, handler http.Handler) error {
-	return serveLimited(ctx, newLimitedListener(ctx, listener), certificate, handler)
+func Serve(ctx context.Context, listener net.Listener, getCertificate CertificateFunc, handler http.Handler) error {
+	return serveLimited(ctx, newLimitedListener(ctx, listener), getCertificate, handler)
 }
 
-func serveLimited(ctx context.Context, limited *limitedListener, certificate *tls.Certificate, handler http.Handler) error {
+func serveLimited(ctx context.Context, limited *limitedListener, getCertificate CertificateFunc, handler http.Handler) error {
 	// The limits apply to connections, so the streams of HTTP/2 would escape them.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -39,10 +42,13 @@ func serveLimited(ctx context.Context, limited *limitedListener, certificate *tl
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	var err error
-	if certificate == nil {
+	if getCertificate == nil {
 		err = server.Serve(limited)
 	} else {
-		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{*certificate}, MinVersion: tls.VersionTLS12}
+		server.TLSConfig = &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil },
+			MinVersion:     tls.VersionTLS12,
+		}
 		err = server.ServeTLS(limited, "", "")
 	}
 	if ctx.Err() != nil {

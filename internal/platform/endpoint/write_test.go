@@ -67,7 +67,8 @@ func TestTLSDoesNotNegotiateHTTP2(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go func() { _ = Serve(t.Context(), listener, &template.TLS.Certificates[0], http.NotFoundHandler()) }()
+	getCertificate := func() *tls.Certificate { return &template.TLS.Certificates[0] }
+	go func() { _ = Serve(t.Context(), listener, getCertificate, http.NotFoundHandler()) }()
 	config := template.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.NextProtos = []string{"h2", "http/1.1"}
 	client, err := tls.Dial("tcp", listener.Addr().String(), config)

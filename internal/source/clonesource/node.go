@@ -88,7 +88,7 @@ func (n *Node) open(ctx context.Context, path string) (io.ReadCloser, int64, err
 
 func (n *Node) getJSON(ctx context.Context, path string, reply any) error {
 	body, _, err := n.Client.Open(ctx, http.MethodGet, path)
-	if failure, ok := errors.AsType[*nodeclient.StatusError](err); ok && failure.StatusCode == http.StatusUnauthorized {
+	if failure, ok := errors.AsType[*nodeclient.StatusError](err); ok && failure.IsTokenRefused() {
 		return newWrongDataError("it refuses the token: %w", err)
 	} else if ok && failure.StatusCode == http.StatusNotFound {
 		return newWrongDataError("it is not the query endpoint of a node of this version: %w", err)

@@ -89,6 +89,11 @@ func (e *StatusError) IsTransient() bool {
 	}
 }
 
+// IsTokenRefused reports whether the token is invalid or lacks the scope. A 403 of a proxy has no Code.
+func (e *StatusError) IsTokenRefused() bool {
+	return e.StatusCode == http.StatusUnauthorized || e.Code == "permission_denied"
+}
+
 // errTruncatedJSON reports a body that ends within its value, as when a proxy hides a broken connection.
 var errTruncatedJSON = errors.New("it is truncated")
 
