@@ -151,8 +151,8 @@ func NewHandler(backend Backend, options Options) *Handler {
 		startJSON(writer, http.StatusOK)
 		_, _ = writer.Write(openAPIDescription) // fails only if the client has gone
 	})
-	h.handle("POST /rpc", h.serveRPC)
-	h.handle("POST /rpc/{$}", h.serveRPC)
+	h.handle("POST /rpc", acceptClassicEvents(h.serveRPC), classicEventsParameter)
+	h.handle("POST /rpc/{$}", acceptClassicEvents(h.serveRPC), classicEventsParameter)
 	h.handleAdmitted("GET /v1/meta", costOfScan, h.serveMeta, "from", "to")
 	h.handleAdmitted("GET /archive/{path...}", costOfArchiveFile, h.serveArchive)
 	checks := verifyapi.NewHandler(backend)

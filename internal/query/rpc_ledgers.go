@@ -107,6 +107,9 @@ func (h *Handler) getRPCLatestLedger(ctx context.Context, _ *rpc.GetLatestLedger
 		return nil, err
 	}
 	meta, err := ledgermeta.ConvertToCoreForm(ledger.Meta)
+	if err == nil {
+		meta, err = h.addRequestedEvents(ctx, meta)
+	}
 	return &rpcLatestLedger{
 		GetLatestLedgerResponse: rpc.GetLatestLedgerResponse{
 			Hash: ledger.Hash.String(), ProtocolVersion: header.Version, Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime,
@@ -139,6 +142,9 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 	for ledger, err = range h.readCoreLedgers(ctx, chain.Range{First: first + chain.Sequence(page.itemCount), Last: last}) {
 		if err == nil {
 			err = reserveMemory(ctx, 0)
+		}
+		if err == nil {
+			ledger.coreMeta, err = h.addRequestedEvents(ctx, ledger.coreMeta)
 		}
 		if err != nil {
 			break

@@ -1,0 +1,74 @@
+package query_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stellar/go-stellar-sdk/clients/rpcclient"
+	"github.com/stellar/go-stellar-sdk/ingest/ledgerbackend"
+	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// countEvents counts the events of meta by transaction hash and value.
+func countEvents(t *testing.T, meta xdr.LedgerCloseMeta, counts map[string]int) {
+	for index := range meta.CountTransactions() {
+		applied := meta.TxApplyProcessing(index).MustV4()
+		var events []xdr.ContractEvent
+		for _, event := range applied.Events {
+			events = append(events, event.Event)
+		}
+		for _, operation := range applied.Operations {
+			events = append(events, operation.Events...)
+		}
+		for _, event := range events {
+			counts[meta.TransactionHash(index).HexString()+encodeBase64(t, event.Body.V0.Data)]++
+		}
+	}
+}
+
+func checkEventsOfLedgers(t *testing.T, node *testNode, ledgers chain.Range) {
+	url := node.url + "/rpc?classic_events=true"
+	backend := ledgerbackend.NewRPCLedgerBackend(ledgerbackend.RPCLedgerBackendOptions{RPCServerURL: url, HttpClient: node.client})
+	defer backend.Close()
+	client := rpcclient.NewClient(url, node.client)
+	defer client.Close()
+	requireNoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(uint32(ledgers.First), uint32(ledgers.Last))))
+	expected, actual := map[string]int{}, map[string]int{}
+	var meta xdr.LedgerCloseMeta
+	for sequence := uint32(ledgers.First); sequence <= uint32(ledgers.Last); sequence++ {
+		page, err := client.GetEvents(t.Context(), rpc.GetEventsRequest{
+			StartLedger: sequence, EndLedger: sequence + 1, Pagination: &rpc.PaginationOptions{Limit: 10_000},
+		})
+		requireNoError(t, err)
+		for _, event := range page.Events {
+			expected[event.TransactionHash+event.ValueXDR]++
+		}
+		meta, err = backend.GetLedger(t.Context(), sequence)
+		requireNoError(t, err)
+		countEvents(t, meta, actual)
+	}
+	requireEqual(t, true, len(expected) > 100)
+	requireEqual(t, expected, actual)
+	latest, err := client.GetLatestLedger(t.Context())
+	requireNoError(t, err)
+	requireEqual(t, encodeBase64(t, meta), latest.LedgerMetadata)
+}
+
+func TestLedgersHaveTheEventsOfGetEventsOnRequest(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, nodeOptions{})
+	checkEventsOfLedgers(t, node, chain.Range{First: 150, Last: testWatermark})
+	const body = `{"jsonrpc":"2.0","id":1,"method":"getLedgers","params":{"startLedger":199}}`
+	plain := node.sendRequest(http.MethodPost, "/rpc", body).body
+	requireEqual(t, plain, node.sendRequest(http.MethodPost, "/rpc?classic_events=false", body).body)
+	requireEqual(t, http.StatusBadRequest, node.sendRequest(http.MethodPost, "/rpc?classic_events=1", body).statusCode)
+}
+
+func TestPublicLedgersHaveTheEventsOfGetEventsOnRequest(t *testing.T) {
+	t.Parallel()
+	source, last := linkRealLedgers(t)
+	checkEventsOfLedgers(t, startNode(t, nodeOptions{source: source, watermark: last}), chain.Range{First: 1, Last: last})
+}
