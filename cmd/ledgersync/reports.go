@@ -101,17 +101,22 @@ func printNotes(command *cobra.Command, notes []string) {
 
 func newStatementCommand() *cobra.Command {
 	var flags reportFlags
+	var file accountFileFlags
 	command := &cobra.Command{
-		Use:   "statement ACCOUNT --node URL",
+		Use:   "statement [ACCOUNT...] --node URL",
 		Short: "Write an account's opening balances, movements and closing balances as CSV",
 		Long: `Statement writes one row for each change of the account's balances. The rows always
 add up to the node's past balances, or the command fails. Ranges are inclusive.
 With --memo, or a muxed M... address, it writes only the matching movements, and
-lists matching failed payments and claimable balances on standard error.`,
+lists matching failed payments and claimable balances on standard error.
+With several accounts, or --accounts, it writes all statements below one header.`,
 		Example: `  ledgersync statement GABC... --node http://127.0.0.1:8000 --from-time 2024-01-01 --to-time 2024-12-31 --output 2024.csv
-  ledgersync statement GABC... --node http://127.0.0.1:8000 --memo 1234567`,
-		Args: cobra.ExactArgs(1),
+  ledgersync statement GABC... --node http://127.0.0.1:8000 --memo 1234567
+  ledgersync statement --accounts customers.csv --node http://127.0.0.1:8000 --from-time 2024-01-01 --output all.csv`,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) != 1 || file != (accountFileFlags{}) {
+				return runStatements(command, arguments, &flags, &file)
+			}
 			account := strings.TrimSpace(arguments[0])
 			if _, err := movement.ParseAccountAddress(account); err != nil {
 				return newUsageError("ACCOUNT: %w, or a muxed M... address", report.CheckAccount(account))
@@ -131,6 +136,7 @@ lists matching failed payments and claimable balances on standard error.`,
 		},
 	}
 	flags.register(command)
+	file.register(command)
 	flags.addParameter(command, "from", "first `ledger` (default: genesis)")
 	flags.addParameter(command, "to", "last `ledger` (default: the watermark)")
 	flags.addParameter(command, "from-time", "`time` with a zone, or the start of a date in UTC, in place of --from")
@@ -143,7 +149,7 @@ lists matching failed payments and claimable balances on standard error.`,
 
 func newBalancesCommand() *cobra.Command {
 	var flags reportFlags
-	var accountsPath, column string
+	var file accountFileFlags
 	command := &cobra.Command{
 		Use:   "balances [ACCOUNT...] --node URL",
 		Short: "Write the balances of any number of accounts at one ledger as CSV",
@@ -152,13 +158,9 @@ exist at that ledger has one row without an asset. A repeated account is reporte
 and written once.`,
 		Example: "  ledgersync balances --accounts customers.csv --at 2024-12-31 --node http://127.0.0.1:8000",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			accounts, err := listAccounts(command, arguments, accountsPath, column)
+			accounts, err := file.listUniqueAccounts(command, arguments)
 			if err != nil {
 				return err
-			}
-			accounts, repeated := report.RemoveDuplicates(accounts)
-			for _, account := range repeated {
-				fmt.Fprintf(command.ErrOrStderr(), "Duplicate account %s is written once.\n", account)
 			}
 			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
 				absentCount, err := report.WriteBalances(command.Context(), client, accounts, parameters, output)
@@ -171,10 +173,7 @@ and written once.`,
 	}
 	flags.register(command)
 	flags.addStateParameters(command)
-	command.Flags().StringVar(&accountsPath, "accounts", "", "`file` with one account on each line, or a CSV file with a column of accounts; - is standard input")
-	config.RefuseRepetition(command.Flags().Lookup("accounts"))
-	command.Flags().StringVar(&column, "column", "", "`title` or number, from 1, of the column of --accounts that has the accounts (default: the only such column)")
-	config.RefuseRepetition(command.Flags().Lookup("column"))
+	file.register(command)
 	return command
 }
 

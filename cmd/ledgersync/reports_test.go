@@ -115,6 +115,8 @@ func TestAuditorCommands(t *testing.T) {
 		}
 	})
 
+	t.Run("statements", func(t *testing.T) { checkStatementsOfManyAccounts(t, node, transaction.SourceAccount) })
+
 	t.Run("proof", func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "proof")
 		trusted := fmt.Sprint(source.Manifest.Tip, ":", source.Manifest.TipHash)

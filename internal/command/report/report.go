@@ -40,12 +40,23 @@ type StatementSummary struct {
 // WriteStatement writes the statement of account. parameters are those of the HTTP request.
 // It reads JSON pages, since they mark their own end and arrive in bounded time, unlike the node's CSV.
 func WriteStatement(ctx context.Context, client *nodeclient.Client, account string, parameters url.Values,
-	output io.Writer) (summary StatementSummary, err error) {
+	output io.Writer) (StatementSummary, error) {
+	header := statement.AppendCSVHeader(nil)
+	return readStatement(ctx, client, account, parameters, func(text []byte) error {
+		_, err := output.Write(append(header, text...))
+		header = nil
+		return err
+	})
+}
+
+// readStatement passes the rows of each page, as CSV, to writePage, which must not retain them.
+func readStatement(ctx context.Context, client *nodeclient.Client, account string, parameters url.Values,
+	writePage func(text []byte) error) (summary StatementSummary, err error) {
 	address, err := movement.ParseAccountAddress(account)
 	if err != nil {
 		return summary, err
 	}
-	formatter, text := statement.NewFormatter(address), statement.AppendCSVHeader(nil)
+	formatter, text := statement.NewFormatter(address), []byte(nil)
 	for cursor := new(string); cursor != nil; {
 		var page struct {
 			To            chain.Sequence     `json:"to"`
@@ -63,7 +74,7 @@ func WriteStatement(ctx context.Context, client *nodeclient.Client, account stri
 		for index := range page.Movements {
 			text = formatter.AppendRecordCSV(text, &page.Movements[index])
 		}
-		if _, err := output.Write(text); err != nil {
+		if err := writePage(text); err != nil {
 			return summary, err
 		}
 		for index := range page.OtherPayments {
