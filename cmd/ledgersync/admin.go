@@ -80,19 +80,17 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 		if err := checkAddedNetworks(command, leader, &request); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
-		defer cancel()
-		reply, err := transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, leader, protocol.AdministerProcedure, &request)
-		switch {
-		case err != nil:
+		if _, err := sendAdminRequest(command.Context(), leader, &request); err != nil {
 			return err
-		case reply.IsRemoved:
-			confirmation = "The store is removed from the node."
-		case request.CancelDrain != "":
-			confirmation = "The store is not drained."
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), confirmation)
 		return err
 	}
 	return makeConfigurable(command)
+}
+
+func sendAdminRequest(ctx context.Context, leader *transport.LeaderClient, request *protocol.AdminRequest) (*protocol.AdminReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	return transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, leader, protocol.AdministerProcedure, request)
 }

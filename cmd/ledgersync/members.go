@@ -39,32 +39,6 @@ from a copy that was made before it joined.`,
 	})
 }
 
-func newStoreDrainCommand() *cobra.Command {
-	var cancels, discardsLastCopies bool
-	command := newAdminCommand(&cobra.Command{
-		Use:   "drain NAME",
-		Short: "Move a store's segments to the other stores and remove it from the cluster",
-		Long: `A store that is not connected is removed at once. A drain is refused if the remaining connected stores
-could not advance the watermark, or if a store that is not connected may hold the last copies of reported ledgers.
-The configuration needs no change, and no process needs a restart.
-
-A drain needs a quorum. If the node waits for a store that is gone, use 'ledgersync member remove --lost'.`,
-		Example: "  ledgersync store drain --config ledgersync.toml store-2",
-	}, "The store is draining. Stop it once 'ledgersync status' no longer lists it.", func(name string) (protocol.AdminRequest, error) {
-		switch {
-		case name == "":
-			return protocol.AdminRequest{}, errors.New("NAME is empty, expected a store that 'ledgersync status' lists")
-		case cancels:
-			return protocol.AdminRequest{CancelDrain: name}, nil
-		}
-		return protocol.AdminRequest{DrainStore: name, DiscardsLastCopies: discardsLastCopies}, nil
-	})
-	command.Flags().BoolVar(&cancels, "cancel", false, "cancel the drain, or let a drained store join again")
-	command.Flags().BoolVar(&discardsLastCopies, "discard-last-copies", false,
-		"remove a store that is not connected even if no other has its ledgers, which are then replayed")
-	return command
-}
-
 func newMemberRemoveCommand() *cobra.Command {
 	var target clusterSelector
 	var isLost, isUnsafe bool

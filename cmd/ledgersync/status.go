@@ -48,16 +48,24 @@ Exit codes: 0 success, 1 failure or timeout, 2 usage, 3 the node halted (with --
 	return command
 }
 
-func runStatus(command *cobra.Command, flags *statusFlags) error {
-	ctx := command.Context()
-	if command.Flag("timeout").Changed {
-		if !flags.isWaiting || flags.timeout <= 0 {
-			return newUsageError("--timeout is %v, expected a positive duration together with --wait", flags.timeout)
-		}
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, flags.timeout, fmt.Errorf("timeout after %v", flags.timeout))
-		defer cancel()
+// limitWait returns the context of command, which ends after timeout if --timeout is set. isWaiting is the value of --wait.
+func limitWait(command *cobra.Command, isWaiting bool, timeout time.Duration) (context.Context, context.CancelFunc, error) {
+	if !command.Flag("timeout").Changed {
+		return command.Context(), func() {}, nil
 	}
+	if !isWaiting || timeout <= 0 {
+		return nil, nil, newUsageError("--timeout is %v, expected a positive duration together with --wait", timeout)
+	}
+	ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("timeout after %v", timeout))
+	return ctx, cancel, nil
+}
+
+func runStatus(command *cobra.Command, flags *statusFlags) error {
+	ctx, cancel, err := limitWait(command, flags.isWaiting, flags.timeout)
+	if err != nil {
+		return err
+	}
+	defer cancel()
 	source, err := openStatusSource(&flags.node)
 	if err != nil {
 		return err
