@@ -137,7 +137,7 @@ func (s *fakeStore) saveState(state consensus.State) error {
 func (s *fakeStore) newSession() storeHandler {
 	s.update(func() {
 		hello := &protocol.StoreHello{Hello: s.hello, Address: getAddress(s.host), NodeID: s.nodeID, InstanceID: s.state.Record.InstanceID}
-		s.pending = protocol.StoreReport{Hello: hello, DigestChecksum: chain.ComputeDigestChecksum(s.digests)}
+		s.pending = protocol.StoreReport{Hello: hello}
 	})
 	return storeHandler{SendReports: s.sendReports, ApplyCommand: s.applyCommand}
 }
@@ -154,6 +154,7 @@ func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreRe
 		s.update(func() {
 			report, s.pending = s.pending, protocol.StoreReport{}
 			report.DigestCount, report.DiskFull, report.HasWriteFailure = len(s.digests), s.isDiskFull, s.hasWriteFailure
+			report.DigestChecksum = chain.ComputeDigestChecksum(s.digests)
 			report.Peers, report.HasRecordFailure = s.peers, s.hasRecordFailure
 			report.InventoryComplete = report.InventoryComplete && !s.isInventoryStuck
 			if s.hasRecordFailure {

@@ -47,6 +47,66 @@ func TestReceiptsStayOnAFewStoresAndOutliveTheCoordinator(t *testing.T) {
 	})
 }
 
+func listDigests(store *fakeStore) (digests []chain.Hash) {
+	store.update(func() { digests = store.digests })
+	return digests
+}
+
+func TestLongBacklogOfDigestsIsSentToAFewStores(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const count = 3 * maxDirectDigests
+		n, stores := newTestNode(t, receiverStoreCount+3)
+		receipts := listReceipts(0, count)
+		upload(receipts[:count], stores[0], stores[1])
+		n.waitForWatermark(receipts[count-1].Range.Last)
+		time.Sleep(lateDuration)
+		expected := listDigests(stores[0])
+		others := slices.DeleteFunc(slices.Clone(stores), func(store *fakeStore) bool { return len(listDigests(store)) == count })
+		if len(others) != 3 || len(expected) != count {
+			t.Fatalf("stores without all %d digests: expected 3, actual %d", count, len(others))
+		}
+
+		// One store fetches the backlog from a peer, one fetches wrong digests, and one fetches nothing.
+		others[0].update(func() { others[0].digests = expected })
+		others[1].update(func() { others[1].digests = slices.Repeat([]chain.Hash{{9}}, count) })
+		upload(receipts[count:], stores[0], stores[1])
+		n.waitForWatermark(receipts[count].Range.Last)
+		time.Sleep(lateDuration)
+		expected = listDigests(stores[0])
+		for index, expectedCount := range []int{count + 1, maxDirectDigests, maxDirectDigests} {
+			if actual := listDigests(others[index]); !slices.Equal(actual, expected[:expectedCount]) {
+				t.Errorf("store %d: expected the first %d stitched digests, actual %d digests", index, expectedCount, len(actual))
+			}
+		}
+
+		stopStores(stores[2], stores[3])
+		time.Sleep(lateDuration)
+		if actual := len(listDigests(others[1])); actual != count+1 {
+			t.Errorf("digests of the store that replaces a receiver: expected %d, actual %d", count+1, actual)
+		}
+	})
+}
+
+func TestWatermarkWaitsUntilOneStoreHasItsDigests(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 2*receiverStoreCount+1)
+		time.Sleep(lateDuration)
+		// With equal digests, the receivers are the first by name.
+		receivers := stores[:receiverStoreCount]
+		for _, store := range receivers {
+			store.update(func() { store.ignoresPrepare = true })
+		}
+		receipts := listReceipts(0, 3*maxDirectDigests)
+		upload(receipts, stores[0], stores[1])
+		time.Sleep(lateDuration)
+		if record := stores[0].getRecord(); record.Stitched.Ledger == 0 || record.Watermark.Ledger != 0 {
+			t.Fatalf("expected settled ledgers and the watermark 0, actual %d and %d", record.Stitched.Ledger, record.Watermark.Ledger)
+		}
+		stopStores(receivers[2])
+		n.waitForWatermark(receipts[len(receipts)-1].Range.Last)
+	})
+}
+
 func TestHistoryIsSettledInFewerCommitsOnManyStores(t *testing.T) {
 	l := &leader{server: new(server), hub: &hub{record: new(protocol.Record)}, stores: &storeSet{members: map[string]*member{}}}
 	l.prefix = newPrefix(testSegmentSize, &l.problems)

@@ -1,9 +1,16 @@
 package coordinator
 
 import (
+	"cmp"
+	"slices"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
+
+// maxDirectDigests is the longest backlog of digests that the leader sends to every store. Most stores fetch a longer
+// one from their peers, so that the leader's traffic does not grow as stores times checkpoints.
+const maxDirectDigests = 256
 
 // prefixChecksum is the chain.ComputeDigestChecksum of the first count settled digests. The stores connect
 // with nearly equal counts, so each comparison reads only the difference from the last one.
@@ -29,17 +36,25 @@ func (c *prefixChecksum) computeChecksum(digests []chain.Hash, count int) uint64
 // digestSender makes the checkpoint digests of one store equal to the stitched ones.
 type digestSender struct {
 	stitchedChecksum *prefixChecksum // shared by all senders
-	// initialCount and initialChecksum describe the digests with which the store connected.
-	initialCount    int
-	initialChecksum uint64
-	isCompared      bool
+	// isReceiver is true if the store is sent a backlog of any length. See selectDigestReceivers.
+	isReceiver bool
+	// initialCount is the number of digests with which the store connected.
+	initialCount int
+	// uncompared describes digests that this session has not sent: the initial ones, and later those fetched from peers. It may be nil.
+	uncompared *prefixChecksum
+	// hasCompared is true once the initial digests have been compared.
+	hasCompared bool
 
 	reportedCount, sentCount int
 }
 
 func (d *digestSender) applyReport(report *protocol.StoreReport) {
 	if report.Hello != nil {
-		d.initialCount, d.initialChecksum = report.DigestCount, report.DigestChecksum
+		d.initialCount = report.DigestCount
+	}
+	hasFetched := report.DigestCount > max(d.reportedCount, d.sentCount)
+	if report.Hello != nil || hasFetched || d.uncompared != nil {
+		d.uncompared = &prefixChecksum{report.DigestCount, report.DigestChecksum}
 	}
 	if report.DigestCount < d.reportedCount {
 		d.sentCount = min(d.sentCount, report.DigestCount)
@@ -47,21 +62,61 @@ func (d *digestSender) applyReport(report *protocol.StoreReport) {
 	d.reportedCount = report.DigestCount
 }
 
-// fillCommand adds the next batch of digests to command, and reports whether more remain. Unless isComplete,
+// isLeftToPeers reports whether a store with count of digests fetches the others from its peers.
+func (d *digestSender) isLeftToPeers(count int, digests []chain.Hash) bool {
+	return !d.isReceiver && len(digests)-count > maxDirectDigests
+}
+
+// fillCommand adds the next batch of digests to command, and reports whether it has more to send. Unless isComplete,
 // the leader has yet to stitch reported ledgers again, so the store may know more and keeps what it has.
 func (d *digestSender) fillCommand(command *protocol.StoreCommand, digests []chain.Hash, isComplete bool) (hasMore bool) {
-	if !d.isCompared {
-		if d.initialCount > len(digests) && !isComplete {
+	if held := d.uncompared; held != nil {
+		if held.count > len(digests) && !isComplete {
 			return false
 		}
-		d.isCompared = true
-		if d.initialCount <= len(digests) && d.stitchedChecksum.computeChecksum(digests, d.initialCount) == d.initialChecksum {
-			d.sentCount = d.initialCount
+		if d.hasCompared && d.isLeftToPeers(held.count, digests) {
+			return false
+		}
+		d.uncompared, d.hasCompared = nil, true
+		d.sentCount = 0
+		if held.count <= len(digests) && d.stitchedChecksum.computeChecksum(digests, held.count) == held.sum {
+			d.sentCount = held.count
 		}
 	}
-	if start := d.sentCount; start < len(digests) {
-		d.sentCount = min(len(digests), start+protocol.MaxBatchItems)
-		command.DigestStart, command.Digests = start, digests[start:d.sentCount]
+	start, limit := d.sentCount, protocol.MaxBatchItems
+	if d.isLeftToPeers(start, digests) {
+		// The first digests replace wrong ones, and let the store refuse a peer with those of another chain.
+		limit = max(maxDirectDigests-start, 0)
 	}
-	return d.sentCount < len(digests)
+	if end := min(len(digests), start+limit); start < end {
+		d.sentCount = end
+		command.DigestStart, command.Digests = start, digests[start:end]
+	}
+	return d.sentCount < len(digests) && !d.isLeftToPeers(d.sentCount, digests)
+}
+
+// selectDigestReceivers selects the receiverStoreCount working stores with the most digests, so the choice is stable.
+func (s *storeSet) selectDigestReceivers() {
+	var sessions []*storeSession
+	for name := range s.members {
+		if session := s.getSession(name); session != nil {
+			sessions = append(sessions, session)
+		}
+	}
+	computeRank := func(session *storeSession) int {
+		if !session.member.isWorking() {
+			return -1
+		}
+		return max(session.digests.sentCount, session.digests.reportedCount)
+	}
+	slices.SortFunc(sessions, func(a, b *storeSession) int {
+		return cmp.Or(cmp.Compare(computeRank(b), computeRank(a)), cmp.Compare(a.address.Name, b.address.Name))
+	})
+	for index, session := range sessions {
+		isReceiver := index < receiverStoreCount
+		if isReceiver && !session.digests.isReceiver {
+			session.wake.Notify()
+		}
+		session.digests.isReceiver = isReceiver
+	}
 }

@@ -43,7 +43,9 @@ type storeSession struct {
 	digests digestSender
 	// sentPrepare is the last StoreCommand.Prepare, and prepared the last answer.
 	sentPrepare, prepared chain.Sequence
-	sentCondition         *protocol.WatermarkReply
+	// digestedLedger is the settled ledger up to which the store has all digests, or has been sent them.
+	digestedLedger chain.Sequence
+	sentCondition  *protocol.WatermarkReply
 }
 
 func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
@@ -273,7 +275,11 @@ func (s *storeSession) selectDigestStart() int {
 func (s *storeSession) addSettledContent(command *protocol.StoreCommand) {
 	settled, stitched := s.stores.getSettled().Ledger, s.stores.prefix.stitcher
 	isComplete := stitched.GetWatermark().Ledger >= settled
-	hasMore := s.digests.fillCommand(command, stitched.GetProvenDigests(settled), isComplete)
+	digests := stitched.GetProvenDigests(settled)
+	hasMore := s.digests.fillCommand(command, digests, isComplete)
+	if isComplete && s.digests.sentCount >= len(digests) {
+		s.digestedLedger = settled
+	}
 	isConnected := s.member.Condition == inventory.Connected
 	if isConnected {
 		command.Replicated = s.stores.prefix.replicatedLedger

@@ -66,6 +66,9 @@ type member struct {
 	copyFailure *protocol.Problem
 }
 
+// isWorking reports whether the store is connected and can write its marks and digests.
+func (m *member) isWorking() bool { return m.Condition == inventory.Connected && !m.HasFailingDisk }
+
 func newStoreSet(h *hub, nodeID string, p *prefix) *storeSet {
 	p.table.RestoreGroups(decodeGroups(h.record))
 	return &storeSet{
@@ -105,20 +108,22 @@ func (s *storeSet) addSettled(end chain.Watermark) {
 	}
 }
 
-// findPreparedWatermark returns the highest settled end that most of the working stores can serve, or nil.
-// A slow minority does not delay it, since a store fetches what it lacks from the others.
+// findPreparedWatermark returns the highest settled end that most of the working stores can serve, and whose digests one
+// of them has, or nil. A slow minority does not delay it, since a store fetches what it lacks from the others.
 func (s *storeSet) findPreparedWatermark() *chain.Watermark {
 	var prepared []chain.Sequence
+	var digestedLedger chain.Sequence
 	for name, store := range s.members {
-		if session := s.getSession(name); session != nil && store.Condition == inventory.Connected && !store.HasFailingDisk {
+		if session := s.getSession(name); session != nil && store.isWorking() {
 			prepared = append(prepared, session.prepared)
+			digestedLedger = max(digestedLedger, min(session.prepared, session.digestedLedger))
 		}
 	}
 	if len(prepared) == 0 {
 		return nil
 	}
 	slices.Sort(prepared)
-	limit := prepared[(len(prepared)-1)/2]
+	limit := min(prepared[(len(prepared)-1)/2], digestedLedger)
 	for _, end := range slices.Backward(s.settled) {
 		if end.Ledger <= limit {
 			return &end
@@ -162,6 +167,7 @@ func (s *storeSet) updateRoles(now time.Time) {
 // updateMembers follows the record, and marks a store that stays away as lost.
 func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration) {
 	s.updateRoles(now)
+	s.selectDigestReceivers()
 	for name, store := range s.members {
 		session := s.getSession(name)
 		if session != nil {

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"testing"
+	"time"
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/stellar/chain"
@@ -52,4 +53,30 @@ func testStoreFetchesMissingDigestsFromAPeer(t *testing.T) {
 		return err == nil
 	})
 	requireLedger(t, stores[0], source, 200)
+}
+
+// The query precedes the store's next periodic fetch, and one peer has the digests of another chain.
+func TestQueryReadsAMissingDigestFromAPeer(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source, c := newChain(t, 4), newCluster(t)
+		stores := c.startStores(3)
+		digests := computeDigests(source)
+		for index, own := range [][]chain.Hash{digests[:1], computeDigests(newOtherChain(t, 4)), digests} {
+			stores[index].apply(&protocol.StoreCommand{Digests: own})
+		}
+		for _, s := range stores {
+			s.reader.RaiseReportedLedger(255)
+		}
+		startTime := time.Now()
+		for range 20 { // The peers are asked in random order.
+			actual, err := stores[0].reader.GetContentDigest(t.Context(), &reader.Ledger{Ledger: chain.Ledger{Sequence: 200}})
+			requireNoError(t, err)
+			if expected := chain.ComputeContentDigest(digests[2], chain.Hash{}); actual != expected {
+				t.Fatalf("content digest: expected %s, actual %s", expected, actual)
+			}
+		}
+		if elapsed := time.Since(startTime); elapsed > protocol.HeartbeatInterval {
+			t.Errorf("the queries took %v of virtual time, expected at most %v", elapsed, protocol.HeartbeatInterval)
+		}
+	})
 }

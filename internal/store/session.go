@@ -204,7 +204,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 	}
 	hello.Zone = s.options.Zone
 	hello.Identity = s.directory.GetSnapshot().Chain
-	report := &protocol.StoreReport{Hello: hello, DigestChecksum: chain.ComputeDigestChecksum(s.digests.ListDigests())}
+	report := &protocol.StoreReport{Hello: hello}
 
 	var subscription *segmentstore.Subscription
 	defer func() {
@@ -291,7 +291,8 @@ func readInventory(ctx context.Context, subscription *segmentstore.Subscription,
 // addCondition sets the fields of report that do not describe segments.
 func (s *session) addCondition(report *protocol.StoreReport) {
 	report.Prepared = chain.Sequence(s.prepared.Swap(0))
-	report.DigestCount, report.Waits = s.digests.GetCount(), s.metrics.waits.getWaits()
+	report.DigestCount, report.DigestChecksum = s.digests.GetChecksum()
+	report.Waits = s.metrics.waits.getWaits()
 	report.Problems, report.HasBlockedRead = s.listProblems()
 	report.Conflicts, report.HasRecordFailure = s.problems.takeConflicts(), s.hasRecordFailure.Load()
 	peers, peerProblems := s.reader.DescribePeers()

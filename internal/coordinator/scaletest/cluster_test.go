@@ -73,16 +73,54 @@ type cluster struct {
 	// credentials and listen are those of the simulated peers.
 	credentials *transport.Credentials
 	listen      func() (net.Listener, error)
+	// statusCredentials are those of the client that polls the status.
+	statusCredentials *transport.Credentials
 	// startCoordinator returns a function that kills the coordinator, in the named phase.
 	startCoordinator func(index int) (kill func(phase string))
+	// sampleUsage is nil in virtual time.
+	sampleUsage func() usage
 
 	ctx    context.Context
 	client *transport.LeaderClient
 	kills  [coordinatorCount]func(phase string)
 	stores *simulatedStores
 	status protocol.Status // the last one
-	// durations holds the results by name.
+	// durations holds the results by name, and costs the leader's usage in the phases among them.
 	durations map[string]time.Duration
+	costs     map[string]cost
+}
+
+// usage is the counters of all coordinators at one time.
+type usage struct {
+	time  time.Time
+	costs [coordinatorCount]cost
+}
+
+// cost is the CPU time of a coordinator, and the bytes that it has sent to the stores and the workers.
+type cost struct {
+	cpuTime   time.Duration
+	sentBytes int64
+}
+
+func (c *cluster) startPhase() usage {
+	if c.sampleUsage == nil {
+		return usage{time: time.Now()}
+	}
+	return c.sampleUsage()
+}
+
+// endPhase records the time since start, and the cost of the present leader meanwhile.
+func (c *cluster) endPhase(name string, start usage) {
+	end, index := c.startPhase(), c.findLeaderIndex()
+	c.recordDuration(name, end.time.Sub(start.time))
+	c.costs[name] = cost{end.costs[index].cpuTime - start.costs[index].cpuTime, end.costs[index].sentBytes - start.costs[index].sentBytes}
+}
+
+func (c *cluster) findLeaderIndex() (index int) {
+	for coordinator.FormatName(index) != c.status.Leader {
+		index++
+	}
+	return index
 }
 
 func newCluster(tb testing.TB, config clusterConfig) *cluster {
@@ -90,7 +128,10 @@ func newCluster(tb testing.TB, config clusterConfig) *cluster {
 	config.Secret = transport.GenerateSecret()
 	credentials, err := transport.DeriveCredentials(config.Secret)
 	requireNoError(tb, err)
-	return &cluster{TB: tb, clusterConfig: config, credentials: credentials, durations: map[string]time.Duration{}}
+	return &cluster{
+		TB: tb, clusterConfig: config, credentials: credentials, statusCredentials: credentials,
+		durations: map[string]time.Duration{}, costs: map[string]cost{},
+	}
 }
 
 func requireNoError(tb testing.TB, err error) {
@@ -100,13 +141,18 @@ func requireNoError(tb testing.TB, err error) {
 	}
 }
 
-func (c *cluster) startPeers(group *sync.WaitGroup) {
+func (c *cluster) startPeers(group *sync.WaitGroup, onLastUpload func()) {
 	c.stores = newSimulatedStores(c.SegmentCount)
-	for index := range c.StoreCount {
+	c.stores.onLastUpload = onLastUpload
+	listeners := make([]net.Listener, c.StoreCount)
+	for index := range listeners {
 		listener, err := c.listen()
 		requireNoError(c, err)
-		store := c.stores.addStore(index, listener.Addr().String())
-		group.Go(func() { store.run(c.ctx, listener, c.credentials, &c.clusterConfig) })
+		listeners[index] = listener
+		c.stores.addStore(index, listener.Addr().String())
+	}
+	for index, listener := range listeners {
+		group.Go(func() { c.stores.byName[formatStoreName(index)].run(c.ctx, listener, c.credentials, &c.clusterConfig) })
 	}
 	workers := make([]*simulatedWorker, c.WorkerCount)
 	for index := range workers {
@@ -165,14 +211,11 @@ func (c *cluster) recordDuration(name string, duration time.Duration) {
 
 // measureFailover kills the leader, and restarts it once another has a status that satisfies condition.
 func (c *cluster) measureFailover(phase string, condition func(*protocol.Status) bool) {
-	index := 0
-	for coordinator.FormatName(index) != c.status.Leader {
-		index++
-	}
+	index := c.findLeaderIndex()
 	c.kills[index](phase)
-	startTime := time.Now()
+	start := c.startPhase()
 	c.waitForStatus(condition)
-	c.recordDuration(phase+"-failover", time.Since(startTime))
+	c.endPhase(phase+"-failover", start)
 	c.kills[index] = c.startCoordinator(index)
 }
 
@@ -187,15 +230,16 @@ func (c *cluster) run() {
 		c.kills[index] = c.startCoordinator(index)
 		defer func() { c.kills[index]("") }()
 	}
-	c.startPeers(&group)
-	c.client = transport.NewLeaderClient(c.credentials, c.Addresses)
+	lastUpload := make(chan usage, 1)
+	c.startPeers(&group, func() { lastUpload <- c.startPhase() })
+	c.client = transport.NewLeaderClient(c.statusCredentials, c.Addresses)
 	defer c.client.Close()
 
 	c.waitForStatus(func(*protocol.Status) bool { return true })
 	longestGap := c.waitForStatus(isHalfCommitted)
 	c.measureFailover("midway", isHalfCommitted)
 	c.recordDuration("status-gap", max(longestGap, c.waitForStatus(c.isSynced)))
-	c.recordDuration("last-jump", time.Since(c.stores.getLastUploadTime()))
+	c.endPhase("last-jump", <-lastUpload)
 	c.measureFailover("synced", c.isSynced)
 	time.Sleep(catchUpDuration)
 	c.waitForStatus(c.isSynced)
@@ -208,9 +252,9 @@ func (c *cluster) run() {
 	for index := range c.kills {
 		c.kills[index] = c.startCoordinator(index)
 	}
-	startTime := time.Now()
+	start := c.startPhase()
 	c.waitForStatus(c.isSynced)
-	c.recordDuration("rebuild", time.Since(startTime))
+	c.endPhase("rebuild", start)
 	c.waitForStatus(func(status *protocol.Status) bool { return status.Progress.SegmentsUnderReplicated == 0 })
 	if placement := c.status.Placement; placement.Groups == 0 || placement.SegmentsSharingZone > 0 {
 		c.Errorf("placement is %+v, expected replica groups across zones", placement)
@@ -227,6 +271,7 @@ func TestSmallClusterFailsOverAndRebuilds(t *testing.T) {
 		defer peers.Kill()
 		credentials := c.credentials
 		c.credentials = credentials.WithDialer(peers.Dial)
+		c.statusCredentials = c.credentials
 		c.listen = func() (net.Listener, error) { return peers.Listen(0) }
 		const port = 7000
 		for index := range coordinatorCount {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ledgersync/internal/consensus"
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/replication"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -65,10 +66,11 @@ func sendPeriodically(ctx context.Context, wake <-chan struct{}, sendReport func
 type simulatedStores struct {
 	byName map[string]*simulatedStore
 
-	mutex sync.Mutex
-	// isUploaded is by segment index. lastUploadTime is when an element last became true.
-	isUploaded     []bool
-	lastUploadTime time.Time
+	mutex         sync.Mutex
+	isUploaded    []bool // by segment index
+	uploadedCount int
+	// onLastUpload is called once, with the mutex.
+	onLastUpload func()
 	// groups is that of the last list of stores in which all were writable.
 	groups []protocol.ReplicaGroup
 }
@@ -77,11 +79,11 @@ func newSimulatedStores(segmentCount int) *simulatedStores {
 	return &simulatedStores{byName: map[string]*simulatedStore{}, isUploaded: make([]bool, segmentCount)}
 }
 
-func (s *simulatedStores) addStore(index int, address string) *simulatedStore {
+func (s *simulatedStores) addStore(index int, address string) {
 	store := &simulatedStore{name: formatStoreName(index), zone: formatZone(index), wake: make(chan struct{}, 1), address: address}
+	store.peers = s
 	store.isMarked = map[chain.Range]bool{}
 	s.byName[store.name] = store
-	return store
 }
 
 // setGroups ignores a list with a store that is not writable, since a simulated store cannot copy a misplaced segment.
@@ -116,14 +118,27 @@ func (s *simulatedStores) uploadSegment(index int) bool {
 		s.byName[store.Name].addSegment(index)
 	}
 	s.isUploaded[index] = true
-	s.lastUploadTime = time.Now()
+	if s.uploadedCount++; s.uploadedCount == len(s.isUploaded) {
+		s.onLastUpload()
+	}
 	return true
 }
 
-func (s *simulatedStores) getLastUploadTime() time.Time {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.lastUploadTime
+// fetchDigests stands for the requests of a store to its peers, which cost the leader nothing.
+func (s *simulatedStores) fetchDigests(store *simulatedStore, watermark chain.Sequence) {
+	for _, peer := range s.byName {
+		peer.mutex.Lock()
+		count, checksum := peer.digestCount, peer.digestChecksum
+		peer.mutex.Unlock()
+		if count == (int(watermark)+1)/chain.CheckpointLedgers {
+			store.mutex.Lock()
+			defer store.mutex.Unlock()
+			if count > store.digestCount+protocol.MaxBatchItems { // A shorter backlog may be on its way from the leader.
+				store.digestCount, store.digestChecksum = count, checksum
+			}
+			return
+		}
+	}
 }
 
 // simulatedStore holds segment indexes in memory and speaks the store protocol.
@@ -132,6 +147,7 @@ type simulatedStore struct {
 	wake       chan struct{}
 	// address is that of its member of the consensus.
 	address string
+	peers   *simulatedStores
 
 	mutex          sync.Mutex
 	indexes        []int // in order of arrival
@@ -161,6 +177,13 @@ func (s *simulatedStore) run(ctx context.Context, listener net.Listener, credent
 			status, _ := member.GetStatus()
 			return status.Record
 		})
+	})
+	group.Go(func() {
+		for wait.Sleep(ctx, time.Second) {
+			if status, _ := member.GetStatus(); status.Record != nil {
+				s.peers.fetchDigests(s, status.Record.Watermark.Ledger)
+			}
+		}
 	})
 	_ = transport.RunSessions(ctx, client, protocol.StoreSessionProcedure, s.newSession)
 }
@@ -218,8 +241,9 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 		ApplyCommand: func(_ context.Context, command *protocol.StoreCommand) error {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			s.digestCount = max(s.digestCount, command.DigestStart+len(command.Digests))
-			s.digestChecksum += chain.ComputeDigestChecksum(command.Digests)
+			added := command.Digests[min(len(command.Digests), s.digestCount-command.DigestStart):]
+			s.digestCount += len(added)
+			s.digestChecksum += chain.ComputeDigestChecksum(added)
 			for _, id := range command.Stitched {
 				s.isMarked[id.Range] = true
 			}

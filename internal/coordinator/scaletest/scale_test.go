@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -85,7 +86,7 @@ func (c *child) writeProfiles() error {
 }
 
 // start returns a function that kills the process. That reports its mean number of cores and peak memory unless phase is empty.
-func (c *child) start(b *testing.B) (kill func(phase string)) {
+func (c *child) start(b *testing.B, processID *atomic.Int64) (kill func(phase string)) {
 	encoded, err := json.Marshal(c)
 	requireNoError(b, err)
 	command := exec.Command(os.Args[0])
@@ -93,6 +94,7 @@ func (c *child) start(b *testing.B) (kill func(phase string)) {
 	command.Stderr = os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	requireNoError(b, command.Start())
+	processID.Store(int64(command.Process.Pid))
 	startTime := time.Now()
 	waitForExit := sync.OnceValue(command.Wait)
 	return func(phase string) {
@@ -125,11 +127,17 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 		SyncDuration: 26 * time.Second, Addresses: findFreeAddresses(coordinatorCount),
 	})
 	c.listen = func() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }
+	meter := &usageMeter{addresses: c.Addresses}
+	c.credentials, c.sampleUsage = c.credentials.WithDialer(meter.dial), meter.sample
 	c.startCoordinator = func(index int) func(string) {
-		return (&child{clusterConfig: c.clusterConfig, Index: index, ProfileDirectory: *profileDirectoryFlag}).start(b)
+		return (&child{clusterConfig: c.clusterConfig, Index: index, ProfileDirectory: *profileDirectoryFlag}).start(b, &meter.processIDs[index])
 	}
 	c.run()
 	for name, duration := range c.durations {
 		b.ReportMetric(duration.Seconds(), name+"-s")
+	}
+	for name, cost := range c.costs {
+		b.ReportMetric(cost.cpuTime.Seconds(), name+"-leader-cpu-s")
+		b.ReportMetric(float64(cost.sentBytes)/1e6, name+"-leader-sent-MB")
 	}
 }

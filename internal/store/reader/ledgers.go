@@ -211,14 +211,9 @@ func (r *Reader) scanLedgers(ctx context.Context, ledgers chain.Range, firstBatc
 
 // GetContentDigest returns the content digest as of ledger.
 func (r *Reader) GetContentDigest(ctx context.Context, ledger *Ledger) (chain.Hash, error) {
-	var previous chain.Hash
-	if checkpointIndex := ledger.Sequence.CheckpointIndex(); checkpointIndex > 0 {
-		ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
-		defer cancel()
-		var err error
-		if previous, err = r.options.Digests.WaitForDigest(ctx, checkpointIndex-1); err != nil {
-			return chain.Hash{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
+	previous, err := r.readCheckpointDigest(ctx, ledger.Sequence.CheckpointIndex()-1)
+	if err != nil {
+		return chain.Hash{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return chain.ComputeContentDigest(previous, ledger.RunningDigest), nil
 }

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"ledgersync/internal/platform/wait"
@@ -34,6 +35,7 @@ type DigestLog struct {
 	flushMutex wait.Mutex
 	mutex      sync.RWMutex
 	digests    []chain.Hash
+	checksum   uint64 // the chain.ComputeDigestChecksum of digests
 	// flushedCount is the length of the prefix that the file has.
 	flushedCount int
 	changed      chan struct{} // closed and replaced by each Append
@@ -54,7 +56,7 @@ func OpenDigestLog(fileSystem vfs.FS, directory string) (*DigestLog, error) {
 		}
 		l.digests = append(l.digests, chain.Hash(digest))
 	}
-	l.flushedCount = len(l.digests)
+	l.flushedCount, l.checksum = len(l.digests), chain.ComputeDigestChecksum(l.digests)
 	return l, nil
 }
 
@@ -67,6 +69,13 @@ func (l *DigestLog) GetCount() int {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return len(l.digests)
+}
+
+// GetChecksum returns the number of digests, and their chain.ComputeDigestChecksum.
+func (l *DigestLog) GetChecksum() (count int, checksum uint64) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return len(l.digests), l.checksum
 }
 
 // GetDigest returns the digest of a checkpoint if the log has it. That of index -1, before genesis, is zero.
@@ -115,7 +124,11 @@ func (l *DigestLog) Append(start int, digests []chain.Hash) error {
 	if start < 0 || start > len(l.digests) {
 		return fmt.Errorf("checkpoint digests start at index %d, expected at most %d", start, len(l.digests))
 	}
-	if start < len(l.digests) {
+	// The leader may send digests that a peer has just supplied. That must not rewrite the file.
+	if replaced := l.digests[start:]; slices.Equal(replaced, digests[:min(len(replaced), len(digests))]) {
+		digests = digests[len(replaced):]
+	} else {
+		l.checksum -= chain.ComputeDigestChecksum(replaced)
 		l.digests, l.flushedCount = l.digests[:start:start], 0
 	}
 	l.addDigests(digests)
@@ -136,6 +149,7 @@ func (l *DigestLog) AppendAfter(last chain.Hash, digests []chain.Hash) {
 // addDigests requires both mutexes.
 func (l *DigestLog) addDigests(digests []chain.Hash) {
 	l.digests = append(l.digests, digests...)
+	l.checksum += chain.ComputeDigestChecksum(digests)
 	close(l.changed)
 	l.changed = make(chan struct{})
 }

@@ -23,7 +23,7 @@ type StoreReport struct {
 	Prepared chain.Sequence
 	// DigestCount is the number of checkpoint digests that the store holds.
 	DigestCount int
-	// DigestChecksum is their chain.ComputeDigestChecksum, in the first message.
+	// DigestChecksum is their chain.ComputeDigestChecksum.
 	DigestChecksum uint64
 
 	// Digests, Held and Changes answer StoreCommand.Inventory, in as many messages as
@@ -111,12 +111,13 @@ type StoreCommand struct {
 	// Digests[i] is the content digest at the checkpoint with index
 	// DigestStart+i. DigestStart is at most the store's DigestCount, and later ones are dropped.
 	// Digests need no fsync but must be checksummed; the coordinator resends what is lost.
+	// Only a few stores are sent a long backlog. The others fetch it from their peers once it is reported.
 	DigestStart int
 	Digests     DigestList
 	// Stitched names held segments that clients may read. None ends above the committed Record.Stitched.
 	Stitched []chain.SegmentID `json:",omitempty"`
-	// Prepare, unless it is 0, is a ledger up to which all Digests and Stitched were sent. The store answers with
-	// StoreReport.Prepared once it has written them. The leader then commits that ledger as the watermark.
+	// Prepare, unless it is 0, is a ledger up to which the leader has no more Digests and Stitched to send. The store
+	// answers with StoreReport.Prepared once it has written them. The leader then commits that ledger as the watermark.
 	Prepare chain.Sequence
 	// Condition is what GetWatermarkProcedure would reply. It is sent when it changes.
 	Condition *WatermarkReply
