@@ -72,7 +72,7 @@ func BenchmarkDeepBucket(b *testing.B) {
 			return err
 		})
 		measureStep("object", func() error {
-			sizeBytes, err := c.client.ProduceObject(b.Context(), route, id.String())
+			sizeBytes, err := c.client.ProduceObject(b.Context(), s.Address, "", id.String())
 			totals["object/gzip"] += float64(sizeBytes) / float64(len(file))
 			return err
 		})

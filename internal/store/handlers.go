@@ -48,6 +48,8 @@ func (s *server) newHandler() http.Handler {
 		"POST " + storeclient.BucketsPath + "/{hash}" + storeclient.RaceSuffix:               s.handleBucketRace,
 		"GET " + storeclient.ObjectsPath + "/{id}" + storeclient.ProducedSuffix:              s.handleProducedObject,
 		"POST " + storeclient.ObjectsPath + "/{id}":                                          s.handleObjectProduction,
+		"POST " + storeclient.ObjectsPath + "/{id}" + storeclient.RaceSuffix:                 s.handleObjectRace,
+		"GET " + storeclient.ObjectsPath + "/{id}" + storeclient.ProgressSuffix:              s.handleObjectProgress,
 		"GET " + storeclient.StatesPath + "/{checkpoint}":                                    s.handleState,
 	} {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {

@@ -1,20 +1,21 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
-	"strconv"
-	"sync"
-	"time"
 
-	"ledgersync/internal/platform/fanout"
-	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
+
+// The load of a deep bucket, the encoding of its object and each copy of that run at the same time.
+// Each step follows the file that the one before it writes, so none delays an earlier one. See journal/large-objects.md.
 
 // beginObjectRequest parses the object ID in the path of request, and waits until the segments are open.
 func (s *server) beginObjectRequest(request *http.Request) (id segment.ObjectID, segments *segmentstore.Store, err error) {
@@ -24,113 +25,153 @@ func (s *server) beginObjectRequest(request *http.Request) (id segment.ObjectID,
 	return id, segments, err
 }
 
-// handleObjectProduction gives the store the object of a bucket that no worker has computed, and replies with its size.
-// With a peer that has the bucket, it copies the peer's object. That store is asked without a peer, so no two wait for each other.
+// handleObjectProduction answers storeclient.Client.ProduceObject.
 func (s *server) handleObjectProduction(response http.ResponseWriter, request *http.Request) error {
+	return s.serveObjectProduction(response, request, true)
+}
+
+// handleObjectRace answers storeclient.Client.RaceObject.
+func (s *server) handleObjectRace(response http.ResponseWriter, request *http.Request) error {
+	return s.serveObjectProduction(response, request, false)
+}
+
+func (s *server) serveObjectProduction(response http.ResponseWriter, request *http.Request, isRequired bool) error {
 	id, segments, err := s.beginObjectRequest(request)
 	if err != nil {
 		return err
 	}
 	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // Each step ends by itself if it stalls.
 	defer keepAlive.Stop()
-	isHeld := segments.HoldsObject(id)
-	if peer := request.URL.Query().Get(storeclient.PeerParameter); !isHeld && peer != "" {
-		err := s.runOnce("copy "+id.String(), func() error { return s.copyProducedObject(segments, peer, id) })
-		if fullError := segments.GetSpace().FullError; err != nil && fullError != nil {
-			return fullError // Loading the bucket would not help.
-		}
-		if isHeld = err == nil; !isHeld {
-			s.logger.Info("a peer did not supply an object", "id", id, "peer", peer, "error", err)
-		}
+	task, leave := s.joinProduction(segments, objectTaskKey{id, request.URL.Query().Get(storeclient.PeerParameter)}, isRequired)
+	defer leave()
+	if err := task.waitForResult(request.Context()); err != nil {
+		return err
 	}
-	if keepAlive.Stop(); !isHeld {
-		err = s.compressObject(response, request, segments, id, &relayWriter{})
-	}
-	if err == nil {
-		_, _ = io.WriteString(response, strconv.FormatInt(segments.GetObjectSize(id), 10)) // fails only if the client is gone
-	}
-	return err
+	keepAlive.Stop()
+	_, _ = fmt.Fprint(response, segments.GetObjectSize(id)) // fails only if the client is gone
+	return nil
 }
 
-// runOnce calls produce, or waits for the call with the same key that is running.
-func (s *server) runOnce(key string, produce func() error) error {
-	_, err, _ := s.productions.Do(key, func() (any, error) {
-		startTime := time.Now()
-		err := produce()
-		s.logger.Debug("object produced", "step", key, "duration", time.Since(startTime), "error", err)
-		return nil, err
+// joinProduction is joinObjectTask for a task that ends once the store has an intact object.
+func (s *server) joinProduction(segments *segmentstore.Store, key objectTaskKey, isRequired bool) (_ *objectTask, leave func()) {
+	return s.joinObjectTask(key, isRequired, func(ctx context.Context, task *objectTask) error {
+		switch {
+		case segments.HoldsObject(key.id):
+			return nil
+		case key.peerAddress == "":
+			return s.encodeObject(segments, key.id, task)
+		}
+		return s.copyProducedObject(ctx, segments, key)
 	})
-	return s.handlePutError(err)
 }
 
-// compressObject encodes the content, so that an object does not depend on how a mirror compresses.
-// relay receives the bucket file as it is written, unless another request is making the object.
-func (s *server) compressObject(response http.ResponseWriter, request *http.Request, segments *segmentstore.Store, id segment.ObjectID, relay *relayWriter) error {
-	return s.useBucket(response, request, id.Hash, s.newBucketFetch(request), nil, func(bucket *bucketlist.ServedBucket) error {
-		keepAlive := transport.StartKeepAlive(response, func() bool { return true })
-		defer keepAlive.Stop()
-		if relay.output != nil {
-			relay.output.keepAlive = keepAlive
+// encodeObject encodes the content, so that an object does not depend on how a mirror compresses.
+func (s *server) encodeObject(segments *segmentstore.Store, id segment.ObjectID, task *objectTask) error {
+	return s.bucketCache.UseContent(id.Hash, func(bucket bucketcache.Content) error {
+		if sizeBytes := bucket.SizeBytes(); !segment.NeedsObject(sizeBytes) {
+			return fmt.Errorf("bucket %s has %d bytes so far, too few for an object", id.Hash, sizeBytes)
 		}
-		return s.runOnce("compress "+id.String(), func() error {
-			if segments.HoldsObject(id) {
-				return nil
-			}
-			return segments.CreateObject(id, 0, func(file io.Writer) error {
-				return s.writeObject(bucket, relay, file)
-			})
+		return segments.CreateObject(id, 0, func(file io.Writer) error {
+			close(task.started)
+			return s.runScheduled(priorityObject, file, func(output io.Writer) error { return encodeBucket(output, bucket) })
 		})
 	})
 }
 
-// writeObject encodes bucket while earlier blocks are written to each of outputs, so that the slowest step sets the time, not their sum.
-func (s *server) writeObject(bucket io.WriterTo, outputs ...io.Writer) error {
-	var encoder sync.WaitGroup
-	defer encoder.Wait()
-	encoded, pipe := io.Pipe()
-	defer encoded.Close()
-	encoder.Go(func() {
-		pipe.CloseWithError(s.runScheduled(priorityObject, pipe, func(output io.Writer) error { return encodeBucket(output, bucket) }))
+// copyProducedObject returns no error of the peer, which would read as one of this store.
+func (s *server) copyProducedObject(ctx context.Context, segments *segmentstore.Store, key objectTaskKey) error {
+	err := s.client.FetchProducedObject(ctx, key.peerAddress, key.id.String(), func(pages io.Reader, sizeBytes int64) error {
+		return segments.ReceiveObject(key.id, sizeBytes, pages)
 	})
-	return fanout.CopyTo(encoded, outputs...)
-}
-
-// relayWriter never fails, so that the loss of its receiver does not end a compression.
-type relayWriter struct {
-	output *startedWriter // nil if there is no receiver
-	err    error          // the first error of output
-}
-
-func (w *relayWriter) Write(data []byte) (int, error) {
-	if w.output != nil && w.err == nil {
-		_, w.err = w.output.Write(data)
+	if err == nil {
+		return nil
+	} else if fullError := segments.GetSpace().FullError; fullError != nil {
+		return fullError
 	}
-	return len(data), nil
+	return errors.New(err.Error())
 }
 
-func (s *server) copyProducedObject(segments *segmentstore.Store, address string, id segment.ObjectID) error {
-	return s.client.FetchProducedObject(s.ctx, address, id.String(), func(content io.Reader, sizeBytes int64) error {
-		return segments.CreateObject(id, sizeBytes, func(file io.Writer) error { return fanout.CopyTo(content, file) })
-	})
-}
-
-// handleProducedObject sends the bucket file of an object whose segment may not have arrived. It makes the object meanwhile, if the store lacks it.
+// handleProducedObject answers storeclient.Client.FetchProducedObject.
 func (s *server) handleProducedObject(response http.ResponseWriter, request *http.Request) error {
 	id, segments, err := s.beginObjectRequest(request)
 	if err != nil {
 		return err
 	}
-	output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
-	if !segments.HoldsObject(id) {
-		relay := &relayWriter{output: output}
-		if err := s.compressObject(response, request, segments, id, relay); err != nil || output.isStarted {
-			return output.finish(errors.Join(err, relay.err))
-		}
-	}
-	return output.finish(segments.ReadBucketObject(id.Hash, func(file io.Reader, sizeBytes int64) error {
-		output.isStarted = true
-		response.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
-		_, err := transport.CopyBulk(output, file)
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // Each step ends by itself if it stalls.
+	file, err := s.openProducedObject(request.Context(), segments, id)
+	if keepAlive.Stop(); err != nil {
 		return err
-	}))
+	}
+	defer file.Close()
+	output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
+	return output.finish(sendObjectFile(request.Context(), output, http.NewResponseController(response).Flush, file))
+}
+
+// openProducedObject returns the file of an object. If there is none, it starts the encoding.
+func (s *server) openProducedObject(
+	ctx context.Context, segments *segmentstore.Store, id segment.ObjectID,
+) (segmentstore.ObjectFile, error) {
+	if file, err := segments.OpenObjectFile(id, false); err == nil {
+		return file, nil
+	}
+	task, leave := s.joinProduction(segments, objectTaskKey{id: id}, true)
+	defer leave()
+	select {
+	case <-task.started:
+		if file, err := segments.OpenObjectFile(id, false); err == nil {
+			return file, nil
+		}
+	case <-task.done:
+	case <-ctx.Done():
+	}
+	if err := task.waitForResult(ctx); err != nil {
+		return segmentstore.ObjectFile{}, err
+	}
+	return segments.OpenObjectFile(id, true)
+}
+
+// sendObjectFile writes the reply that storeclient.ProducedSuffix describes.
+func sendObjectFile(ctx context.Context, output io.Writer, flush func() error, file segmentstore.ObjectFile) error {
+	if _, err := output.Write(storeclient.AppendFrameSize(nil, file.SizeBytes)); err != nil {
+		return err
+	}
+	if file.Progress == nil {
+		return sendFrame(output, io.NewSectionReader(file, 0, file.SizeBytes))
+	}
+	for offset := int64(0); ; {
+		waitContext, cancel := context.WithTimeout(ctx, transport.KeepAliveInterval)
+		frameBytes, err := file.Progress.WaitForBytes(waitContext, offset)
+		// The error of a failed encoding may match context.DeadlineExceeded too.
+		isIdle := err != nil && waitContext.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == io.EOF { //nolint:errorlint // a wrapped io.EOF is a truncation
+			return nil
+		} else if err != nil && !isIdle {
+			return err
+		}
+		if err := errors.Join(sendFrame(output, io.NewSectionReader(file, offset, frameBytes)), flush()); err != nil {
+			return err
+		}
+		offset += frameBytes
+	}
+}
+
+func sendFrame(output io.Writer, content *io.SectionReader) error {
+	if _, err := output.Write(storeclient.AppendFrameSize(nil, content.Size())); err != nil {
+		return err
+	}
+	sentBytes, err := transport.CopyBulk(output, content)
+	if err == nil && sentBytes < content.Size() {
+		return fmt.Errorf("the file of an object ends %d bytes early", content.Size()-sentBytes)
+	}
+	return err
+}
+
+// handleObjectProgress answers storeclient.Client.FetchObjectProgress.
+func (s *server) handleObjectProgress(response http.ResponseWriter, request *http.Request) error {
+	id, segments, err := s.beginObjectRequest(request)
+	if err == nil {
+		_, _ = fmt.Fprint(response, segments.GetObjectProgress(id)) // fails only if the client is gone
+	}
+	return err
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -131,39 +130,4 @@ func retryOnce(attempt func() error) error {
 		return nil
 	}
 	return attempt()
-}
-
-func TestSecondStoreCopiesAnObjectThatTheFirstHasNotMadeYet(t *testing.T) {
-	runInBubble(t, testSecondStoreCopiesAnObjectThatTheFirstHasNotMadeYet)
-}
-
-func testSecondStoreCopiesAnObjectThatTheFirstHasNotMadeYet(t *testing.T) {
-	file, content := newBucketFile(t, 2<<20)
-	c := newCluster(t)
-	mirror := c.startMirror(func(response http.ResponseWriter, _ *http.Request) { _, _ = response.Write(content) })
-	c.mutex.Lock()
-	c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: mirror}}
-	c.mutex.Unlock()
-	first := c.startStore(store.Options{Name: "first", Directory: t.TempDir(), FS: vfs.OS{}})
-	second := c.startStore(store.Options{Name: "second", Directory: t.TempDir(), FS: vfs.OS{}})
-	id, infos := segment.ObjectID{Checkpoint: 63, Hash: file.Bucket}.String(), listStores(first, second)
-
-	_, err := c.client.ProduceObject(t.Context(), storeclient.BucketRoute{Address: infos[1].Address, PeerAddress: infos[0].Address}, id)
-	requireNoError(t, err)
-	if files, _ := filepath.Glob(filepath.Join(second.options.Directory, "bucket-cache", "*")); len(files) != 0 || len(first.listFiles("bucket-cache")) != 1 {
-		t.Fatalf("expected only the first store to load the bucket; the second has %q", files)
-	}
-	var expected bytes.Buffer
-	requireNoError(t, segment.DecodeFile(bytes.NewReader(content), func(bucket io.Reader) error {
-		return segment.EncodeFile(&expected, bucket)
-	}))
-	for _, info := range infos {
-		requireNoError(t, c.client.FetchProducedObject(t.Context(), info.Address, id, func(stored io.Reader, sizeBytes int64) error {
-			actual, err := io.ReadAll(stored)
-			if !bytes.Equal(expected.Bytes(), actual) || sizeBytes != int64(expected.Len()) {
-				t.Errorf("store %s: expected a file of %d bytes, actual %d announced as %d", info.Name, expected.Len(), len(actual), sizeBytes)
-			}
-			return err
-		}))
-	}
 }

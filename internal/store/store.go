@@ -109,7 +109,7 @@ type server struct {
 	credits      creditPool
 	cores        *coreslot.Pool
 	lookupCores  *coreslot.Pool
-	productions  singleflight.Group // of objects, by ID
+	objectTasks  objectTaskTable
 	answers      singleflight.Group // by bucket and query
 	problems     problemList
 	problemCount atomic.Uint64

@@ -103,6 +103,12 @@ func (o *clonedObject) prove(observer io.Writer) error {
 	return err
 }
 
+func (o *clonedObject) getFetchedBytes() int64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.content.sizeBytes
+}
+
 func (o *clonedObject) noteSent(sentBytes int64) {
 	o.update(func() { o.sentBytes = max(o.sentBytes, sentBytes) })
 }

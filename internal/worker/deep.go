@@ -119,7 +119,7 @@ func (d *deepSource) prepareChange(l *lease, previous, change chain.Sequence) {
 		prepare := func(hash chain.Hash, hasShadows bool) {
 			if !hash.IsZero() && !slices.ContainsFunc(before[:], func(old bucketlist.Level) bool { return old.Curr == hash || old.Snap == hash || old.Next == hash }) {
 				bucket := d.getNewBucket(segment.ObjectID{Checkpoint: change, Hash: hash}, hasShadows, true)
-				l.worker.leaseGroup.Go(func() { bucket.prepareObject(l) })
+				bucket.startObjectPreparation(l)
 			}
 		}
 		if prepare(after[level].Next, true); d.isHotArchive || segment.IsStoredMerge(level, change) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
-	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
@@ -39,8 +37,8 @@ type remoteBucket struct {
 	isMoving atomic.Bool
 	// lastAddress is the store to ask first, which has the bucket. A store that returns after a failure would have to load the bucket again.
 	lastAddress atomic.Pointer[string]
-	// producers holds the address of each store that has made the object, until an upload relies on it.
-	producers sync.Map
+	// preparation is set once the stores have been asked to make the bucket's object ahead of its segment.
+	preparation atomic.Pointer[objectPreparation]
 }
 
 func newRemoteBucket(r *replayer, id segment.ObjectID) *remoteBucket {
@@ -212,48 +210,6 @@ func (b *remoteBucket) getRouteTo(address string) storeclient.BucketRoute {
 		route.PeerAddress = *last
 	}
 	return route
-}
-
-// prepareObject makes the stores that should receive the bucket's segment produce its object ahead of the upload.
-func (b *remoteBucket) prepareObject(l *lease) {
-	if _, err := b.query(l, nil); err != nil || !segment.NeedsObject(b.SizeBytes()) {
-		return
-	}
-	stores, replicaCount, _ := l.worker.getStores()
-	ranked := protocol.RankStores(stores, l.getPlacementKey(b.id.Checkpoint))
-	ranked = ranked[:min(len(ranked), max(replicaCount, 1))]
-	// The store that has the bucket is asked last, so that it compresses for a copy, which then takes no time of its own.
-	for _, isCopy := range [...]bool{true, false} {
-		var group sync.WaitGroup
-		for _, store := range ranked {
-			if route := b.getRouteTo(store.Address); isCopy == (route.PeerAddress != "") {
-				group.Go(func() {
-					if _, err := l.worker.storeClient.ProduceObject(l.getBackgroundContext(), route, b.id.String()); err == nil {
-						b.producers.Store(store.Address, nil)
-					}
-				})
-			}
-		}
-		group.Wait()
-	}
-}
-
-// produceObject returns nil once the store at address has the bucket's object.
-func (b *remoteBucket) produceObject(ctx context.Context, client *storeclient.Client, address string) error {
-	if _, isProduced := b.producers.LoadAndDelete(address); isProduced {
-		return nil
-	}
-	_, err := client.ProduceObject(ctx, b.getRouteTo(address), b.id.String())
-	if errors.Is(err, storeclient.ErrMirrorsUnavailable) {
-		// The next attempt copies the object from the store that answers.
-		if _, err := b.query(b.replayer.lease.Load(), nil); err != nil {
-			return fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
-		}
-	}
-	if errors.Is(err, storeclient.ErrNotFound) || errors.Is(err, storeclient.ErrDiskFull) {
-		return fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
-	}
-	return err
 }
 
 // remoteParts implements bucketlist.RemoteParts.

@@ -2,11 +2,10 @@ package worker
 
 import "context"
 
-// sendSegment makes one attempt to store content on the store at address. It
-// passes onGranted, which is idempotent, to each upload of storeclient.
-func (l *lease) sendSegment(ctx context.Context, address string, content *spool, onGranted func()) error {
+// sendSegment is a sendFunc for content and its objects.
+func (l *lease) sendSegment(ctx context.Context, address string, content *spool, isRival bool, onGranted func()) error {
 	for _, bucket := range content.remoteObjects {
-		if err := bucket.produceObject(ctx, l.worker.storeClient, address); err != nil {
+		if err := bucket.produceObject(ctx, l, address, isRival); err != nil {
 			return err
 		}
 	}

@@ -91,18 +91,26 @@ func (l *lease) uploadSegment(ctx context.Context, ledgers chain.Range, content 
 		case err == nil:
 			err = errNoWritableStore
 		default:
-			ctx = activity.WithObserver(ctx, func() {}) // a repeated attempt is not progress
+			ctx = ignoreActivity(ctx) // a repeated attempt is not progress
 		}
 		retries.waitAfter(ctx, storesChanged, fmt.Errorf("segment %s: %w", ledgers, err))
 	}
 }
 
-// replicaUpload is one attempt to store the replicas of a segment.
+// sendFunc makes one attempt to store a replica at address. isRival means that it races another, and is canceled if it loses.
+// onGranted is idempotent, and is called once the store has granted credit.
+type sendFunc func(ctx context.Context, address string, isRival bool, onGranted func()) error
+
+// replicaUpload is one attempt to store the replicas of a segment, or of one of its objects ahead of it.
 type replicaUpload struct {
 	*lease
 	key         uint64 // for protocol.RankGroups
-	content     *spool
+	send        sendFunc
 	needsCredit bool
+	// object is the largest that send transfers, or nil.
+	object *racedObject
+	// preferred are the stores that have object already.
+	preferred []protocol.Member
 
 	// mutex guards the fields below. It is held while a substitute is chosen, so that two are not in one zone.
 	mutex sync.Mutex
@@ -116,7 +124,11 @@ type replicaUpload struct {
 func (l *lease) uploadReplicas(ctx context.Context, key uint64, content *spool) (isStored bool, _ error) {
 	// The first group has made the remote objects, so no other is preferred for being free.
 	needsCredit := content.sizeBytes >= storeclient.LargeUploadBytes && len(content.remoteObjects) == 0
-	u := &replicaUpload{lease: l, key: key, content: content, needsCredit: needsCredit}
+	u := &replicaUpload{lease: l, key: key, needsCredit: needsCredit, preferred: waitForObjects(ctx, content.remoteObjects)}
+	u.object = content.findLargestObject(l)
+	u.send = func(ctx context.Context, address string, isRival bool, onGranted func()) error {
+		return l.sendSegment(ctx, address, content, isRival, onGranted)
+	}
 	stores := u.chooseStores(ctx, u.listGroups)
 	u.holders = slices.Clone(stores)
 	var group sync.WaitGroup
@@ -148,11 +160,15 @@ func (u *replicaUpload) chooseStores(
 }
 
 func (u *replicaUpload) listGroups(stores []protocol.StoreInfo, replicaCount int) [][]protocol.Member {
+	ranked := protocol.RankStores(stores, u.key)
+	isUnwritable := func(store protocol.Member) bool { return !slices.Contains(ranked, store) }
+	if len(u.preferred) == replicaCount && !slices.ContainsFunc(u.preferred, isUnwritable) {
+		return [][]protocol.Member{u.preferred}
+	}
 	if groups := protocol.RankGroups(stores, u.key); len(groups) > 0 {
 		return groups
 	}
 	// Too few stores are writable. The leader adds the other copies later.
-	ranked := protocol.RankStores(stores, u.key)
 	if len(ranked) == 0 {
 		return nil
 	}
@@ -161,15 +177,19 @@ func (u *replicaUpload) listGroups(stores []protocol.StoreInfo, replicaCount int
 
 // listSubstitutes returns, each by itself, the stores that have not been tried: one of each zone without a holder, or else all.
 func (u *replicaUpload) listSubstitutes(stores []protocol.StoreInfo, _ int) [][]protocol.Member {
-	tried := slices.Concat(u.holders, u.failed)
-	untried := slices.DeleteFunc(protocol.RankStores(stores, u.key), func(store protocol.Member) bool {
-		return slices.ContainsFunc(tried, func(other protocol.Member) bool { return other.Name == store.Name })
-	})
-	candidates, others := protocol.SplitByZone(stores, untried, u.holders)
+	candidates, others := protocol.SplitByZone(stores, u.listUntried(stores, nil), u.holders)
 	if len(candidates) == 0 {
 		candidates = others
 	}
 	return slices.Collect(slices.Chunk(candidates, 1))
+}
+
+// listUntried returns, in order, the writable stores that are not in u.holders, u.failed or excluded. It requires the mutex.
+func (u *replicaUpload) listUntried(stores []protocol.StoreInfo, excluded []protocol.Member) []protocol.Member {
+	tried := slices.Concat(u.holders, u.failed, excluded)
+	return slices.DeleteFunc(protocol.RankStores(stores, u.key), func(store protocol.Member) bool {
+		return slices.ContainsFunc(tried, func(other protocol.Member) bool { return other.Name == store.Name })
+	})
 }
 
 // uploadReplica sends the segment to store, and after a failure to substitutes.
@@ -179,7 +199,7 @@ func (u *replicaUpload) uploadReplica(ctx context.Context, store protocol.Member
 		if requested := store; u.needsCredit {
 			endRequest = sync.OnceFunc(func() { u.worker.creditRequests.endRequest(requested) })
 		}
-		err := u.sendSegment(ctx, store.Address, u.content, endRequest)
+		err := u.sendOrRace(ctx, store, endRequest)
 		endRequest()
 		if err == nil {
 			return

@@ -54,6 +54,8 @@ type DirectoryOptions struct {
 	// ReportDamage, if set, is called for each cached file that fails
 	// verification when opened and is fetched again. Calls may be concurrent.
 	ReportDamage func(error)
+	// ObserveLoad, if set, is called at the start of each attempt of LoadServed.
+	ObserveLoad func(*PartialBucket)
 }
 
 // Directory is a cache of indexed bucket files that the processes of one host

@@ -44,15 +44,16 @@ func (d *Directory) LoadServed(ctx context.Context, hash chain.Hash, fetch Fetch
 			return err
 		}
 		builder = new(blockIndexBuilder)
-		return fanout.Copy(content, func(block []byte) error {
-			if _, err := writer.Write(block); err != nil {
+		partial := d.startAttempt(writer)
+		return partial.finishAttempt(writer, fanout.Copy(content, func(block []byte) error {
+			if _, err := io.MultiWriter(writer, &partial.progress).Write(block); err != nil {
 				return err
 			}
 			return archive.CheckBucketSize(writer.footer.ContentSize)
 		}, func(block []byte) error {
 			builder.addContent(block)
 			return nil
-		})
+		}))
 	})
 	if err != nil {
 		return nil, err

@@ -73,6 +73,7 @@ type entry struct {
 	bucket      *bucketlist.ServedBucket
 	err         error
 	usedAt      time.Time
+	partial     atomic.Pointer[bucketlist.PartialBucket] // the newest attempt of the load
 
 	// ctx ends with the load.
 	ctx    context.Context
@@ -261,7 +262,7 @@ func (c *Cache) fillEntry(added *entry, hash chain.Hash, fetch bucketlist.FetchF
 
 func (c *Cache) loadBucket(added *entry, hash chain.Hash, fetch bucketlist.FetchFunc) (*bucketlist.ServedBucket, error) {
 	c.removeLeftovers()
-	directory, err := bucketlist.OpenDirectory(c.options.Directory, bucketlist.DirectoryOptions{})
+	directory, err := bucketlist.OpenDirectory(c.options.Directory, bucketlist.DirectoryOptions{ObserveLoad: added.partial.Store})
 	if err != nil {
 		return nil, err
 	}

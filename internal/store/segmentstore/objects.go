@@ -56,6 +56,7 @@ type objectTable struct {
 	// useTimes holds when each object or part was last written or asked for by a sender, or else found.
 	useTimes map[segment.ObjectID]time.Time
 	writing  map[objectFile]chan struct{} // closed when the transfer that has a part open ends
+	writers  []*objectWriter
 }
 
 func (s *Store) getObjectPath(name string) string {

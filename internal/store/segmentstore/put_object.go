@@ -75,7 +75,7 @@ func (s *Store) putObject(added objectFile, offset int64, source io.Reader, need
 	default: // The other sender may be paused.
 		path = s.getObjectPath(s.getTemporaryName())
 	}
-	err = s.receiveObject(path, added, offset, io.TeeReader(io.LimitReader(source, added.sizeBytes-offset), space), needsProof)
+	err = s.receiveObject(path, added, offset, io.LimitReader(source, added.sizeBytes-offset), space, needsProof)
 	if err == nil {
 		err = s.publishObject(path, added)
 	}
@@ -100,7 +100,7 @@ func (s *Store) openObjectFile(path string) (file vfs.File, err error) {
 }
 
 // receiveObject leaves a checked and synced object at path.
-func (s *Store) receiveObject(path string, added objectFile, offset int64, source io.Reader, needsProof bool) error {
+func (s *Store) receiveObject(path string, added objectFile, offset int64, source io.Reader, space *reservation, needsProof bool) error {
 	file, err := s.openObjectFile(path)
 	if err != nil {
 		return err
@@ -110,12 +110,14 @@ func (s *Store) receiveObject(path string, added objectFile, offset int64, sourc
 	if offset > 0 {
 		output = io.NewOffsetWriter(file, offset)
 	}
-	if output = (diskWriter{output}); needsProof {
+	writer := startObjectWriter(space, added.id, offset, output, "")
+	defer writer.close()
+	if output = io.MultiWriter(admissionWriter{space}, writer); needsProof {
 		err = copyAndProveObject(output, source, added.id, io.NewSectionReader(file, 0, offset))
 	} else {
 		err = segment.CopyObjectPages(output, source, added.id, offset)
 	}
-	if err == nil {
+	if err = writer.finish(err); err == nil {
 		_, err = segment.OpenObject(added.id, file, added.sizeBytes)
 	}
 	if err != nil {

@@ -82,8 +82,8 @@ func (s *Store) GetSpareBytes() int64 {
 // reservation is the space of one file that is being written. Without it, files that each fit would together fill the
 // disk, fail, free their space and be admitted again. Its methods belong to one goroutine.
 type reservation struct {
-	store                   *Store
-	sizeBytes, writtenBytes int64
+	store                                  *Store
+	sizeBytes, admittedBytes, writtenBytes int64
 }
 
 // reserveSpace admits a file of sizeBytes, which is at most 0 if it is unknown. Unless it fails, the caller must call release.
@@ -109,14 +109,33 @@ func (r *reservation) grow(addedBytes int64) error {
 
 // Write counts data as written, and grows the reservation if data exceeds it.
 func (r *reservation) Write(data []byte) (int, error) {
-	if missingBytes := r.writtenBytes + int64(len(data)) - r.sizeBytes; missingBytes > 0 {
-		if err := r.grow(max(missingBytes, min(r.sizeBytes, reservationStepBytes))); err != nil {
-			return 0, err
-		}
+	byteCount, err := admissionWriter{r}.Write(data)
+	r.markWritten(byteCount)
+	return byteCount, err
+}
+
+// admitBytes grows the reservation if byteCount more bytes exceed it.
+func (r *reservation) admitBytes(byteCount int) error {
+	r.admittedBytes += int64(byteCount)
+	if missingBytes := r.admittedBytes - r.sizeBytes; missingBytes > 0 {
+		return r.grow(max(missingBytes, min(r.sizeBytes, reservationStepBytes)))
 	}
-	r.writtenBytes += int64(len(data))
-	r.store.space.unwrittenBytes.Add(-int64(len(data)))
+	return nil
+}
+
+// admissionWriter is the reservation of a file whose writer buffers, and therefore calls markWritten itself.
+type admissionWriter struct{ space *reservation }
+
+func (w admissionWriter) Write(data []byte) (int, error) {
+	if err := w.space.admitBytes(len(data)); err != nil {
+		return 0, err
+	}
 	return len(data), nil
+}
+
+func (r *reservation) markWritten(byteCount int) {
+	r.writtenBytes += int64(byteCount)
+	r.store.space.unwrittenBytes.Add(-int64(byteCount))
 }
 
 func (r *reservation) release() { r.store.space.unwrittenBytes.Add(r.writtenBytes - r.sizeBytes) }

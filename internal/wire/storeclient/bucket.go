@@ -202,21 +202,6 @@ func (c *Client) QueryBucket(ctx context.Context, route BucketRoute, hash chain.
 	}, nil
 }
 
-// ProduceObject returns the size of the object with id once the store has it. The store copies it from
-// the peer of route, if there is one, or compresses the bucket. Errors are as for QueryBucket.
-func (c *Client) ProduceObject(ctx context.Context, route BucketRoute, id string) (sizeBytes int64, _ error) {
-	reply, err := c.post(ctx, route, ObjectsPath+"/"+id, nil)
-	if err != nil {
-		return 0, err
-	}
-	return strconv.ParseInt(string(reply), 10, 64)
-}
-
-// FetchProducedObject calls consume with the bucket file of an object. The store at address makes the object meanwhile, if it lacks it; sizeBytes is then negative.
-func (c *Client) FetchProducedObject(ctx context.Context, address, id string, consume func(content io.Reader, sizeBytes int64) error) error {
-	return c.fetch(ctx, address, ObjectsPath+"/"+id+ProducedSuffix, func(transfer *download) error { return consume(transfer, transfer.sizeBytes) })
-}
-
 // post returns the whole reply to an idempotent POST.
 func (c *Client) post(ctx context.Context, route BucketRoute, path string, body []byte) ([]byte, error) {
 	target := "https://" + route.Address + path + "?" + route.encodeParameters()

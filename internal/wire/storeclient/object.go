@@ -14,14 +14,11 @@ import (
 // An object is a large bucket that belongs to a segment, and that a store must have before it accepts the segment.
 const (
 	// ObjectsPath takes a PUT and a GET of ObjectsPath+"/ID", each from the byte at OffsetParameter.
-	// A POST of it, with PeerParameter, makes the store produce the object from the bucket.
 	// A GET of ObjectsPath+"/ID/offset" with SizeParameter gives the offset at which a PUT can
 	// resume, which equals the size if the store has the object.
 	ObjectsPath     = "/store/objects"
 	OffsetParameter = "offset"
 	SizeParameter   = "size"
-	// ProducedSuffix, after the path of an object, takes a GET of its bucket file whether or not the store has its segment.
-	ProducedSuffix = "/produced"
 	// ObjectListSuffix, after the path of a segment, lists its objects, one "ID SIZE" on each line.
 	ObjectListSuffix = "/objects"
 

@@ -1,0 +1,208 @@
+package store_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store"
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+)
+
+// objectFixture is two stores, and a mirror that withholds the end of a bucket's file until sendEnd is called.
+type objectFixture struct {
+	*testCluster
+	first, second *testStore
+	id            segment.ObjectID
+	file          []byte
+	// sendEnd makes the mirror finish the file. With isDamaged, it changes a byte of the trailer.
+	sendEnd func(isDamaged bool)
+}
+
+// objectRandomBytes gives a bucket of 41 MiB, which passes the size that needs an object well before its end.
+const objectRandomBytes = 24 << 20
+
+func newObjectFixture(t *testing.T, randomBytes int) *objectFixture {
+	const withheldBytes = 8
+	name, file := newBucketFile(t, randomBytes)
+	f := &objectFixture{testCluster: newCluster(t), id: segment.ObjectID{Checkpoint: 63, Hash: name.Bucket}, file: file}
+	released, end := make(chan struct{}), slices.Clone(file[len(file)-withheldBytes:])
+	f.sendEnd = func(isDamaged bool) {
+		if isDamaged {
+			end[0]++
+		}
+		close(released)
+	}
+	mirror := f.startMirror(func(response http.ResponseWriter, request *http.Request) {
+		// The mirror never stalls: it trickles the last kilobytes.
+		rest := file[:len(file)-withheldBytes]
+		for count := max(len(rest)-256<<10, 0); len(rest) > 0 && request.Context().Err() == nil; count = min(len(rest), 1<<10) {
+			_, _ = response.Write(rest[:count])
+			_ = http.NewResponseController(response).Flush()
+			rest = rest[count:]
+			select {
+			case <-released:
+			case <-time.After(time.Second / 4):
+			}
+		}
+		select {
+		case <-released:
+			_, _ = response.Write(end)
+		case <-request.Context().Done():
+		}
+	})
+	f.mutex.Lock()
+	f.settings.ReadThrough, f.settings.Mirrors = true, []protocol.MirrorConfig{{URL: mirror}}
+	f.mutex.Unlock()
+	f.first = f.startStore(store.Options{Name: "first", Directory: t.TempDir(), FS: vfs.OS{}})
+	f.second = f.startStore(store.Options{Name: "second", Directory: t.TempDir(), FS: vfs.OS{}})
+	return f
+}
+
+func (f *objectFixture) loadBucket() error {
+	_, err := f.client.QueryBucket(f.t.Context(), storeclient.BucketRoute{Address: f.first.Address}, f.id.Hash, nil)
+	return err
+}
+
+// startLoad returns once the first store has enough of the bucket for an object. wait returns the result of the load.
+func (f *objectFixture) startLoad() (wait func() error) {
+	var load errgroup.Group
+	load.Go(f.loadBucket)
+	testutil.WaitUntil(f.t, "the load has passed 36 MiB", func() bool {
+		loadedBytes, _ := f.client.FetchBucketProgress(f.t.Context(), f.first.Address, f.id.Hash)
+		return loadedBytes > 36<<20
+	})
+	time.Sleep(time.Millisecond) // The blocks that were read are now written.
+	return load.Wait
+}
+
+func (f *objectFixture) getProgress(s *testStore) int64 {
+	sizeBytes, err := f.client.FetchObjectProgress(f.t.Context(), s.Address, f.id.String())
+	requireNoError(f.t, err)
+	return sizeBytes
+}
+
+// startCopy returns once the second store has most of the object. wait returns the result of request.
+func (f *objectFixture) startCopy(
+	ctx context.Context, request func(context.Context, string, string, string) (int64, error),
+) (wait func() error) {
+	var transfer errgroup.Group
+	transfer.Go(func() error {
+		_, err := request(ctx, f.second.Address, f.first.Address, f.id.String())
+		return err
+	})
+	testutil.WaitUntil(f.t, "the copy has most of the object", func() bool { return f.getProgress(f.second) > objectRandomBytes/2 })
+	return transfer.Wait
+}
+
+func (f *objectFixture) requireObject(s *testStore) {
+	var expected bytes.Buffer
+	requireNoError(f.t, segment.WriteObject(&expected, f.id, func(file io.Writer) error {
+		return segment.EncodeFile(file, archive.NewDecompressor(bytes.NewReader(f.file)))
+	}))
+	requireNoError(f.t, f.client.FetchProducedObject(f.t.Context(), s.Address, f.id.String(), func(pages io.Reader, sizeBytes int64) error {
+		actual, err := io.ReadAll(pages)
+		if !bytes.Equal(expected.Bytes(), actual) || sizeBytes != int64(expected.Len()) {
+			f.t.Errorf("store %s: expected an object of %d bytes, actual %d announced as %d", s.Name, expected.Len(), len(actual), sizeBytes)
+		}
+		return err
+	}))
+}
+
+func (f *objectFixture) requireNoFiles(s *testStore, directory string) {
+	if files, _ := filepath.Glob(filepath.Join(s.options.Directory, directory, "*")); len(files) != 0 {
+		f.t.Errorf("store %s: expected no files in %s, actual %q", s.Name, directory, files)
+	}
+}
+
+func TestObjectIsEncodedAndCopiedWhileItsBucketLoads(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newObjectFixture(t, objectRandomBytes)
+		waitForLoad, waitForCopy := f.startLoad(), f.startCopy(t.Context(), f.client.ProduceObject)
+		time.Sleep(2 * storeclient.DefaultStallTimeout) // The copy receives no page meanwhile.
+		f.sendEnd(false)
+		requireNoError(t, waitForLoad())
+		requireNoError(t, waitForCopy())
+		f.requireNoFiles(f.second, "bucket-cache")
+		f.requireObject(f.first)
+		f.requireObject(f.second)
+	})
+}
+
+func TestFailedLoadLeavesNoObject(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newObjectFixture(t, objectRandomBytes)
+		waitForLoad, waitForCopy := f.startLoad(), f.startCopy(t.Context(), f.client.ProduceObject)
+		f.sendEnd(true)
+		if loadErr, copyErr := waitForLoad(), waitForCopy(); loadErr == nil || copyErr == nil {
+			t.Fatalf("expected errors of the load and the copy, actual %v and %v", loadErr, copyErr)
+		}
+		f.requireNoFiles(f.first, "objects")
+		f.requireNoFiles(f.second, "objects")
+	})
+}
+
+func TestUnreadCopyDoesNotDelayTheEncoding(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newObjectFixture(t, objectRandomBytes)
+		f.sendEnd(false)
+		requireNoError(t, f.loadBucket())
+		requireNoError(t, f.client.FetchProducedObject(t.Context(), f.first.Address, f.id.String(), func(pages io.Reader, _ int64) error {
+			sizeBytes, err := f.client.ProduceObject(t.Context(), f.first.Address, "", f.id.String())
+			requireNoError(t, err)
+			copiedBytes, err := io.Copy(io.Discard, pages)
+			if copiedBytes != sizeBytes {
+				t.Errorf("expected a copy of %d bytes, actual %d", sizeBytes, copiedBytes)
+			}
+			return err
+		}))
+	})
+}
+
+func TestOnlyTheCopyOfARaceEndsWithItsRequest(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newObjectFixture(t, objectRandomBytes)
+		waitForLoad := f.startLoad()
+		abandonCopy := func(request func(context.Context, string, string, string) (int64, error)) {
+			ctx, cancel := context.WithCancel(t.Context())
+			wait := f.startCopy(ctx, request)
+			cancel()
+			requireError(t, wait(), context.Canceled)
+			time.Sleep(time.Second)
+		}
+		abandonCopy(f.client.RaceObject)
+		f.requireNoFiles(f.second, "objects")
+		abandonCopy(f.client.ProduceObject)
+		f.sendEnd(false)
+		requireNoError(t, waitForLoad())
+		time.Sleep(time.Second)
+		f.requireObject(f.second)
+	})
+}
+
+func TestSmallOrAbsentBucketGetsNoObject(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newObjectFixture(t, 1<<20)
+		f.sendEnd(false)
+		for _, step := range []string{"absent", "loaded"} {
+			if _, err := f.client.ProduceObject(t.Context(), f.second.Address, f.first.Address, f.id.String()); err == nil {
+				t.Errorf("bucket %s: expected an error", step)
+			}
+			requireNoError(t, f.loadBucket())
+		}
+		f.requireNoFiles(f.first, "objects")
+		f.requireNoFiles(f.second, "objects")
+	})
+}

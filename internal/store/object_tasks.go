@@ -1,0 +1,88 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"ledgersync/internal/storage/segment"
+)
+
+// objectTaskKey names the work that requests for an object share. An encoding never waits for a
+// copy, and a copy waits only for an encoding, so no two stores wait for each other.
+type objectTaskKey struct {
+	id segment.ObjectID
+	// peerAddress is the source of a copy, or empty for an encoding.
+	peerAddress string
+}
+
+// objectTask makes one object.
+type objectTask struct {
+	started chan struct{} // closed once an encoding has a file
+	done    chan struct{} // closed once err is set
+	err     error
+	cancel  context.CancelFunc
+
+	// objectTaskTable.mutex guards these. A task that is not required ends with its last waiter.
+	waiterCount int
+	isRequired  bool
+}
+
+// objectTaskTable holds the running tasks.
+type objectTaskTable struct {
+	mutex sync.Mutex
+	tasks map[objectTaskKey]*objectTask
+}
+
+// joinObjectTask returns the task of key, and starts it with run if there is none. The caller must call leave.
+func (s *server) joinObjectTask(
+	key objectTaskKey, isRequired bool, run func(context.Context, *objectTask) error,
+) (_ *objectTask, leave func()) {
+	t := &s.objectTasks
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.tasks == nil {
+		t.tasks = map[objectTaskKey]*objectTask{}
+	}
+	task := t.tasks[key]
+	if task == nil {
+		ctx, cancel := context.WithCancel(s.ctx)
+		task = &objectTask{started: make(chan struct{}), done: make(chan struct{}), cancel: cancel}
+		t.tasks[key] = task
+		s.background.Go(func() {
+			defer close(task.done)
+			startTime := time.Now()
+			task.err = s.handlePutError(run(ctx, task))
+			s.logger.Debug("object produced", "id", key.id, "peer", key.peerAddress, "duration", time.Since(startTime), "error", task.err)
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.endTask(key, task)
+		})
+	}
+	task.waiterCount++
+	task.isRequired = task.isRequired || isRequired
+	return task, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if task.waiterCount--; task.waiterCount == 0 && !task.isRequired {
+			t.endTask(key, task)
+		}
+	}
+}
+
+// endTask requires the mutex.
+func (t *objectTaskTable) endTask(key objectTaskKey, task *objectTask) {
+	if task.cancel(); t.tasks[key] == task {
+		delete(t.tasks, key)
+	}
+}
+
+// waitForResult returns the error of the task, or the cause of ctx.
+func (t *objectTask) waitForResult(ctx context.Context) error {
+	select {
+	case <-t.done:
+		return t.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
