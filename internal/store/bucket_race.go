@@ -18,7 +18,10 @@ type peerBucket struct {
 	hash   chain.Hash
 }
 
-func (p peerBucket) Load(ctx context.Context) error { return p.client.RaceBucket(ctx, p.route, p.hash) }
+func (p peerBucket) Load(ctx context.Context, isBackground bool) error {
+	p.route.IsBackground = isBackground
+	return p.client.RaceBucket(ctx, p.route, p.hash)
+}
 
 func (p peerBucket) GetLoadedBytes(ctx context.Context) (int64, error) {
 	return p.client.FetchBucketProgress(ctx, p.route.Address, p.hash)
@@ -31,7 +34,7 @@ func (s *server) findRival(request *http.Request, hash chain.Hash) bucketcache.R
 	if route.Address == "" || !parameters.Has(storeclient.RaceParameter) {
 		return nil
 	}
-	// Without a CommitCheckpoint the peer does not merge, for which it might wait for inputs from this slow store.
+	route.CommitCheckpoint, route.IsUnproven = parseRank(request).Checkpoint, parameters.Has(storeclient.UnprovenParameter)
 	return peerBucket{s.client, route, hash}
 }
 
@@ -43,5 +46,7 @@ func (s *server) handleBucketRace(response http.ResponseWriter, request *http.Re
 	}
 	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // The sender watches the progress.
 	defer keepAlive.Stop()
-	return s.bucketCache.LoadTentatively(request.Context(), hash, s.newBucketFetch(request))
+	// A merge might wait for inputs from the slow store.
+	fetch := s.newFetchWithMerge(request, 0)
+	return s.bucketCache.LoadTentatively(bucketcache.WithRank(request.Context(), parseRank(request)), hash, fetch)
 }

@@ -33,11 +33,22 @@ func (s *server) shouldSearchSegments() bool {
 	return !s.mirrors.isEnabled() || s.reader.GetReportedLedger() > 0
 }
 
+// parseRank returns the rank of the load that request may start.
+func parseRank(request *http.Request) bucketcache.Rank {
+	parameters := request.URL.Query()
+	commitCheckpoint, _ := parseSequence(parameters.Get(storeclient.CommitParameter)) // It is only a hint.
+	return bucketcache.Rank{IsBackground: parameters.Has(storeclient.BackgroundParameter), Checkpoint: commitCheckpoint}
+}
+
 // newBucketFetch returns how the cache gets a bucket: from its own object, from the cache of the peer that request names,
 // from any store's segment, by merging its inputs, or from the mirrors.
 func (s *server) newBucketFetch(request *http.Request) bucketlist.FetchFunc {
+	return s.newFetchWithMerge(request, parseRank(request).Checkpoint)
+}
+
+// newFetchWithMerge is newBucketFetch for a bucket that is committed at commitCheckpoint. With 0 it is not merged.
+func (s *server) newFetchWithMerge(request *http.Request, commitCheckpoint chain.Sequence) bucketlist.FetchFunc {
 	peer := storeclient.BucketRoute{Address: request.URL.Query().Get(storeclient.PeerParameter)}
-	commitCheckpoint, _ := parseSequence(request.URL.Query().Get(storeclient.CommitParameter)) // It is only a hint.
 	isUnproven := request.URL.Query().Has(storeclient.UnprovenParameter)
 	return func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		var consumeErr error
@@ -96,7 +107,7 @@ func (s *server) useBucket(
 	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // The cache abandons a fetch that stalls.
 	defer keepAlive.Stop()
 	var isLoaded bool
-	err := s.bucketCache.UseOrRace(request.Context(), hash, fetch, rival, func(bucket *bucketlist.ServedBucket) error {
+	err := s.bucketCache.UseOrRace(bucketcache.WithRank(request.Context(), parseRank(request)), hash, fetch, rival, func(bucket *bucketlist.ServedBucket) error {
 		keepAlive.Stop()
 		isLoaded = true
 		return use(bucket)

@@ -34,7 +34,8 @@ var errTooFewInputs = errors.New("the node has fewer than half of the inputs")
 // mergeInput is a bucket that a store supplies for a merge.
 type mergeInput struct {
 	deeplevels.Part
-	route  storeclient.BucketRoute
+	// routes are the store to ask, and then its rival if it has one.
+	routes []storeclient.BucketRoute
 	status storeclient.BucketStatus
 }
 
@@ -57,6 +58,7 @@ func (s *server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastRes
 	if err := s.loadInputs(ctx, inputs); err != nil {
 		return err
 	}
+	bucketcache.BeginUninterruptible(ctx)
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -81,19 +83,39 @@ func (s *server) loadInputs(ctx context.Context, inputs []*mergeInput) error {
 	loads, ctx := errgroup.WithContext(ctx)
 	for _, input := range inputs {
 		if input.status != storeclient.BucketComplete {
-			loads.Go(func() error {
-				_, err := s.client.QueryBucket(ctx, input.route, input.Hash, nil)
-				return err
-			})
+			loads.Go(func() error { return s.loadInput(ctx, input) })
 		}
 	}
 	return loads.Wait()
 }
 
+// loadInput leaves the store that has loaded input first in input.routes.
+func (s *server) loadInput(ctx context.Context, input *mergeInput) error {
+	for {
+		route := input.routes[0]
+		route.AllowsRace = len(input.routes) > 1
+		_, err := s.client.QueryBucket(ctx, route, input.Hash, nil)
+		if err == nil || !route.AllowsRace || errors.Is(err, storeclient.ErrNotFound) {
+			return err
+		}
+		input.routes = input.routes[1:]
+	}
+}
+
+// probeInput sets input.status. A rival that has the bucket replaces a first store that lacks it.
+func (s *server) probeInput(ctx context.Context, input *mergeInput) {
+	input.status = s.client.ProbeBucket(ctx, input.routes[0].Address, input.Hash)
+	if input.status != storeclient.BucketAbsent || len(input.routes) == 1 {
+		return
+	}
+	if s.client.ProbeBucket(ctx, input.routes[1].Address, input.Hash) == storeclient.BucketComplete {
+		input.routes, input.status = input.routes[1:], storeclient.BucketComplete
+	}
+}
+
 // copyInput asks only one store, since a merge cannot start an input again.
 func (s *server) copyInput(ctx context.Context, input *mergeInput, output io.Writer) error {
-	routes := []storeclient.BucketRoute{input.route}
-	return s.client.FetchBucket(ctx, routes, input.Hash, storeclient.ScopeNode, func(compressed io.Reader) error {
+	return s.client.FetchBucket(ctx, input.routes[:1], input.Hash, storeclient.ScopeNode, func(compressed io.Reader) error {
 		compressed = bucketcache.MeterSource(ctx, compressed)
 		return segment.DecodeFile(compressed, func(content io.Reader) error { return segment.CopyBlocks(output, content) })
 	})
@@ -120,10 +142,12 @@ func (s *server) planMerge(ctx context.Context, id segment.ObjectID, timeout tim
 			probes.Wait()
 			return nil, errTooFewInputs
 		}
-		routes[0].CommitCheckpoint = checkpoint
-		routes[0].IsUnproven = true
-		inputs[index] = &mergeInput{Part: part, route: routes[0]}
-		probes.Go(func() { inputs[index].status = s.client.ProbeBucket(ctx, routes[0].Address, part.Hash) })
+		inputs[index] = &mergeInput{Part: part}
+		for _, route := range routes[:min(len(routes), 2)] {
+			route.CommitCheckpoint, route.IsUnproven = checkpoint, true
+			inputs[index].routes = append(inputs[index].routes, route)
+		}
+		probes.Go(func() { s.probeInput(ctx, inputs[index]) })
 	}
 	probes.Wait()
 	return inputs, nil
@@ -135,7 +159,7 @@ func checkMergeInputs(inputs []*mergeInput) error {
 	for _, input := range inputs {
 		switch {
 		case input.status == storeclient.BucketUnknown:
-			return fmt.Errorf("store %s did not answer for input %s", input.route.Address, input.Hash)
+			return fmt.Errorf("store %s did not answer for input %s", input.routes[0].Address, input.Hash)
 		case input.status != storeclient.BucketComplete && input.Level > maxAwaitedInputLevel:
 			return fmt.Errorf("input %s of level %d is not loaded", input.Hash, input.Level)
 		case input.status == storeclient.BucketAbsent:

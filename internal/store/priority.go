@@ -8,8 +8,8 @@ import (
 	"ledgersync/internal/platform/coreslot"
 )
 
-// The priorities of the work that shares server.cores. The load of a bucket lies between them: its
-// priority is the number of requests that wait for it. Clients' queries and uploads take no slot.
+// The priorities of the work that shares server.cores. The load of a bucket lies between them, by
+// its bucketcache.Rank. Clients' queries and uploads take no slot.
 const (
 	// priorityObject is for a compression, which begins long before its segment needs it.
 	priorityObject = 0

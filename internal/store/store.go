@@ -235,7 +235,7 @@ func openServer(ctx context.Context, options Options, directory *nodestate.Direc
 	s.member = s.newMember()
 	s.bucketCache = bucketcache.New(bucketcache.Options{
 		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options),
-		Context: ctx, Cores: s.cores, ReportDamage: s.reportDiskError,
+		Context: ctx, Cores: s.cores, StreamCount: coreCount, ReportDamage: s.reportDiskError,
 	})
 	s.reader = reader.New(reader.Options{
 		NodeID: options.NodeID, Name: options.Name, Credentials: options.Credentials, Leader: leader, Group: s.member,

@@ -51,11 +51,14 @@ func (b *remoteBucket) HasShadows() bool { return b.hasShadows }
 func (b *remoteBucket) Release()         {}
 
 // Load implements chain.RemoteBucket.
-func (b *remoteBucket) Load() error {
+func (b *remoteBucket) Load() error { return b.loadAtStore(b.replayer.lease.Load(), false) }
+
+// loadAtStore returns once a store has the bucket. isBackground is that of storeclient.BucketRoute.
+func (b *remoteBucket) loadAtStore(l *lease, isBackground bool) error {
 	if b.SizeBytes() > 0 {
 		return nil
 	}
-	if _, err := b.query(b.replayer.lease.Load(), nil); err != nil {
+	if _, err := b.sendQuery(l, nil, isBackground); err != nil {
 		return fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
 	}
 	return nil
@@ -83,6 +86,10 @@ func (l *lease) getPlacementKey(ledger chain.Sequence) uint64 {
 
 // query returns the bucket's answer. It retries until the bucket is found to have no good copy, or no store can hold or fetch it.
 func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
+	return b.sendQuery(l, query, false)
+}
+
+func (b *remoteBucket) sendQuery(l *lease, query []byte, isBackground bool) ([]byte, error) {
 	w := l.worker
 	outage := mirrorOutage{lease: l, hash: b.id.Hash}
 	defer outage.clearProblem()
@@ -95,6 +102,7 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 		}
 		for index, route := range routes {
 			isLast := last != nil && *last == route.Address
+			route.IsBackground = isBackground
 			answer, err := b.queryStore(l, route, query, last == nil && index == 0)
 			if l.ctx.Err() == nil && (err != nil || last != nil && !isLast) {
 				w.metrics.lookupRetries.Inc()

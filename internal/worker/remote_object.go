@@ -45,7 +45,7 @@ func (b *remoteBucket) startObjectPreparation(l *lease) {
 	loaded := make(chan struct{})
 	l.worker.leaseGroup.Go(func() {
 		defer close(loaded)
-		_, _ = b.query(l, nil) // After an error the size is 0.
+		_ = b.loadAtStore(l, true) // After an error the size is 0.
 	})
 	l.worker.leaseGroup.Go(func() {
 		defer close(p.done)

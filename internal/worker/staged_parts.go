@@ -31,7 +31,7 @@ type stagedPart struct {
 // stagedParts implements bucketlist.RemoteParts. It is in the order of bucketlist.ListDeepParts.
 type stagedParts []*stagedPart
 
-// startParts has the stores load listed.
+// startParts has the stores load listed, and last the parts for which others can answer.
 func (d *deepSource) startParts(listed []deeplevels.Part) stagedParts {
 	parts := make(stagedParts, len(listed))
 	for index, part := range listed {
@@ -39,7 +39,7 @@ func (d *deepSource) startParts(listed []deeplevels.Part) stagedParts {
 		parts[index] = started
 		d.getLease().worker.leaseGroup.Go(func() {
 			defer close(started.loaded)
-			started.loadErr = started.bucket.Load()
+			started.loadErr = started.bucket.loadAtStore(d.getLease(), part.HasLookupInputs(d.firstLevel))
 		})
 	}
 	return parts
@@ -57,21 +57,13 @@ func (p stagedParts) waitForStart(l *lease) error {
 	return err
 }
 
-// waitUntilUsable returns once each part or its inputs can answer. It first waits for
-// the parts without inputs, whose loads the inputs of the others would only delay.
+// waitUntilUsable returns once each part or its inputs can answer.
 func (p stagedParts) waitUntilUsable(ctx context.Context) error {
-	for _, hasInputs := range [...]bool{false, true} {
-		group, ctx := errgroup.WithContext(ctx)
-		for _, part := range p {
-			if part.HasLookupInputs(part.source.firstLevel) == hasInputs {
-				group.Go(func() error { return part.waitUntilUsable(ctx) })
-			}
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, part := range p {
+		group.Go(func() error { return part.waitUntilUsable(ctx) })
 	}
-	return nil
+	return group.Wait()
 }
 
 // waitUntilUsable reports only the failure of p's own load, since the inputs are merely faster.

@@ -17,13 +17,20 @@ const (
 
 // Pool is safe for concurrent use.
 type Pool struct {
+	idleTimeout time.Duration
+
 	mutex     sync.Mutex
 	freeCount int
 	waiters   []*Task // by descending priority, and then in order of arrival
 }
 
 // NewPool returns a pool of slotCount slots.
-func NewPool(slotCount int) *Pool { return &Pool{freeCount: slotCount} }
+func NewPool(slotCount int) *Pool { return NewStreamPool(slotCount, idleTimeout) }
+
+// NewStreamPool returns a pool whose slots return idleTimeout after AcquireForBlock. With a long one they also share a link.
+func NewStreamPool(slotCount int, idleTimeout time.Duration) *Pool {
+	return &Pool{freeCount: slotCount, idleTimeout: idleTimeout}
+}
 
 // Task is one user of a Pool. It belongs to one goroutine.
 type Task struct {
@@ -63,7 +70,8 @@ func (t *Task) joinQueue(priority int) bool {
 	return true
 }
 
-func (t *Task) leaveQueue() {
+// leaveQueue reports whether t has received a slot meanwhile.
+func (t *Task) leaveQueue() bool {
 	p := t.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -72,11 +80,13 @@ func (t *Task) leaveQueue() {
 	} else {
 		<-t.granted
 	}
+	return t.holdsSlot
 }
 
 // AcquireForBlock is Acquire for the next block of a stream, which may block on I/O. It
-// waits at most waitTimeout, and the slot returns by itself after idleTimeout.
-func (t *Task) AcquireForBlock(priority int) {
+// waits at most waitTimeout, and the slot returns by itself after the pool's idle timeout.
+func (t *Task) AcquireForBlock(priority int) (hasSlot bool) {
+	hasSlot = true
 	if t.idle != nil {
 		t.idle.Stop()
 	}
@@ -84,14 +94,15 @@ func (t *Task) AcquireForBlock(priority int) {
 		select {
 		case <-t.granted:
 		case <-time.After(waitTimeout):
-			t.leaveQueue()
+			hasSlot = t.leaveQueue()
 		}
 	}
 	if t.idle == nil {
-		t.idle = time.AfterFunc(idleTimeout, t.Release)
+		t.idle = time.AfterFunc(t.pool.idleTimeout, t.Release)
 	} else {
-		t.idle.Reset(idleTimeout)
+		t.idle.Reset(t.pool.idleTimeout)
 	}
+	return hasSlot
 }
 
 // Release returns the slot, if t holds one. Any goroutine may call it.

@@ -51,8 +51,10 @@ type Options struct {
 	// StallTimeout ends a fetch that makes no progress for that long, unless
 	// others do, behind which it may be queued. Zero means 20 s.
 	StallTimeout time.Duration
-	// Cores schedules the loads. The priority of each is the number of calls that wait for it.
+	// Cores is shared by the loads, whose priorities are positive, and other work.
 	Cores *coreslot.Pool
+	// StreamCount is the number of loads that read their sources at once.
+	StreamCount int
 	// ReportDamage receives the cause whenever a file is discarded as damaged.
 	ReportDamage func(error)
 }
@@ -80,6 +82,10 @@ type entry struct {
 	cancel context.CancelFunc
 	// loadedBytes is the content that the fetch has delivered. localTime is the time between the reads of its sources, in nanoseconds.
 	loadedBytes, localTime atomic.Int64
+	// priority is the highest with which the bucket has been asked for. stream is the load's task in Cache.streams.
+	priority          atomic.Int64
+	stream            *coreslot.Task
+	isUninterruptible atomic.Bool
 	// demand is the highest with which the bucket has been asked for.
 	demand      demand
 	rivalLoaded chan struct{} // nil until a caller names a Rival, and closed if that has the bucket first
@@ -91,6 +97,7 @@ type Cache struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	fetches sync.WaitGroup
+	streams *coreslot.Pool
 	// removeLeftovers deletes the files of an earlier process.
 	removeLeftovers func()
 	// progressCount grows whenever any fetch advances.
@@ -109,6 +116,7 @@ func New(options Options) *Cache {
 		options.StallTimeout = defaultStallTimeout
 	}
 	c := &Cache{options: options, entries: map[chain.Hash]*entry{}, lostRaceTimes: map[chain.Hash]time.Time{}}
+	c.streams = coreslot.NewStreamPool(options.StreamCount, streamIdleTimeout)
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(cmp.Or(options.Context, context.Background())))
 	c.removeLeftovers = sync.OnceFunc(func() { _ = os.RemoveAll(options.Directory) }) // A file that stays is never read.
 	return c
@@ -159,7 +167,7 @@ func (c *Cache) UseOrRace(
 		needed = demandUntilRivalLoads
 	}
 	for {
-		cached, err := c.findOrFetch(hash, fetch, needed)
+		cached, err := c.findOrFetch(ctx, hash, fetch, needed)
 		if err != nil {
 			return err
 		}
@@ -213,7 +221,7 @@ func (c *Cache) useEntry(cached *entry, use func(*bucketlist.ServedBucket) error
 	return true, err
 }
 
-func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc, needed demand) (*entry, error) {
+func (c *Cache) findOrFetch(ctx context.Context, hash chain.Hash, fetch bucketlist.FetchFunc, needed demand) (*entry, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := c.entries[hash]
@@ -225,13 +233,14 @@ func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc, needed 
 	case cached == nil && needed == demandUntilRivalLoads && time.Since(c.lostRaceTimes[hash]) < useTimeout:
 		return nil, ErrRivalLoaded
 	case cached == nil:
-		cached = &entry{done: make(chan struct{})}
+		cached = &entry{done: make(chan struct{}), stream: c.streams.NewTask()}
 		cached.ctx, cached.cancel = context.WithCancel(context.WithValue(c.ctx, entryKey{}, cached))
 		c.entries[hash] = cached
-		c.fetches.Go(func() { c.fillEntry(cached, hash, fetch) })
+		defer c.fetches.Go(func() { c.fillEntry(cached, hash, fetch) }) // once it has its priority
 	}
 	cached.usedAt = time.Now()
 	cached.demand = max(cached.demand, needed)
+	cached.priority.Store(int64(max(cached.getPriority(), getPriority(ctx, needed))))
 	return cached, nil
 }
 
@@ -257,11 +266,15 @@ func (c *Cache) fillEntry(added *entry, hash chain.Hash, fetch bucketlist.FetchF
 		return
 	}
 	c.sizeBytes += bucket.SizeBytes()
-	slog.Debug("bucket loaded", "hash", hash, "bytes", bucket.SizeBytes(), "duration", time.Since(startTime))
+	slog.Debug("bucket loaded", "hash", hash, "bytes", bucket.SizeBytes(), "duration", time.Since(startTime), "is_urgent", added.isUrgent())
 }
 
 func (c *Cache) loadBucket(added *entry, hash chain.Hash, fetch bucketlist.FetchFunc) (*bucketlist.ServedBucket, error) {
 	c.removeLeftovers()
+	defer added.stream.Release()
+	if added.waitForTurn(added.ctx); added.ctx.Err() != nil {
+		return nil, context.Cause(added.ctx)
+	}
 	directory, err := bucketlist.OpenDirectory(c.options.Directory, bucketlist.DirectoryOptions{ObserveLoad: added.partial.Store})
 	if err != nil {
 		return nil, err
@@ -285,7 +298,7 @@ func (c *Cache) loadBucket(added *entry, hash chain.Hash, fetch bucketlist.Fetch
 	})
 }
 
-// admittedReader reads the content of a bucket while its load has a core. It makes room for the content, and aborts the fetch if there is none.
+// admittedReader reads the content of a bucket while its load has a stream slot and a core. It makes room for the content, and aborts the fetch if there is none.
 type admittedReader struct {
 	cache     *Cache
 	entry     *entry
@@ -297,7 +310,9 @@ type admittedReader struct {
 
 func (r *admittedReader) Read(buffer []byte) (int, error) {
 	c := r.cache
-	r.task.AcquireForBlock(int(r.entry.waiterCount.Load()))
+	if priority := r.entry.getBlockPriority(); r.entry.stream.AcquireForBlock(priority) {
+		r.task.AcquireForBlock(priority)
+	}
 	count, err := r.content.Read(buffer)
 	r.sizeBytes += int64(count)
 	r.entry.loadedBytes.Add(int64(count))

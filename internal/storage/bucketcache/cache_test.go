@@ -39,7 +39,7 @@ func newFixture(t *testing.T, capacityBytes int64) *fixture {
 		t.Fatal(err)
 	}
 	f.Cache = bucketcache.New(bucketcache.Options{
-		Cores:     coreslot.NewPool(2),
+		Cores: coreslot.NewPool(2), StreamCount: 2,
 		Directory: f.directory, CapacityBytes: capacityBytes, StallTimeout: 2 * time.Second, ReportDamage: func(error) { f.damageCount.Add(1) },
 	})
 	t.Cleanup(f.Close)

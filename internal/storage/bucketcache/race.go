@@ -31,7 +31,7 @@ var ErrRivalLoaded = errors.New("another store has loaded the bucket first")
 // Rival is the same bucket in the cache of another store.
 type Rival interface {
 	// Load calls LoadTentatively there.
-	Load(ctx context.Context) error
+	Load(ctx context.Context, isBackground bool) error
 	// GetLoadedBytes calls Cache.GetLoadedBytes there.
 	GetLoadedBytes(ctx context.Context) (int64, error)
 }
@@ -73,7 +73,7 @@ func (c *Cache) GetLoadedBytes(hash chain.Hash) int64 {
 
 // LoadTentatively returns nil once a bucket is cached. A fetch that it starts ends with ctx, unless Use has been called for the bucket.
 func (c *Cache) LoadTentatively(ctx context.Context, hash chain.Hash, fetch bucketlist.FetchFunc) error {
-	cached, err := c.findOrFetch(hash, fetch, demandWhileWaiting)
+	cached, err := c.findOrFetch(ctx, hash, fetch, demandWhileWaiting)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (e *entry) watchLoad(rival Rival) bool {
 	}
 }
 
-// runRace has rival load the bucket for as long as that is much faster, and reports whether it has finished.
+// runRace has rival load the bucket for as long as that is much faster or neither has begun, and reports whether it has finished.
 func (e *entry) runRace(rival Rival) bool {
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
@@ -145,10 +145,10 @@ func (e *entry) runRace(rival Rival) bool {
 		defer cancel()
 		for wait.Sleep(ctx, raceInterval) {
 			rivalBytes, err := rival.GetLoadedBytes(ctx)
-			if err != nil || rivalBytes <= minRivalSpeedup*(e.loadedBytes.Load()-startBytes) {
+			if err != nil || rivalBytes < minRivalSpeedup*(e.loadedBytes.Load()-startBytes) {
 				return
 			}
 		}
 	})
-	return rival.Load(ctx) == nil
+	return rival.Load(ctx, !e.isUrgent()) == nil
 }

@@ -47,8 +47,8 @@ type cacheRival struct {
 	localDelay time.Duration
 }
 
-func (r cacheRival) Load(ctx context.Context) error {
-	return r.LoadTentatively(ctx, r.hash, r.newSlowFetch(0, r.localDelay))
+func (r cacheRival) Load(ctx context.Context, isBackground bool) error {
+	return r.LoadTentatively(bucketcache.WithRank(ctx, bucketcache.Rank{IsBackground: isBackground}), r.hash, r.newSlowFetch(0, r.localDelay))
 }
 
 func (r cacheRival) GetLoadedBytes(context.Context) (int64, error) {

@@ -36,6 +36,8 @@ const (
 	UnprovenParameter = "unproven"
 	// RaceParameter is present for BucketRoute.AllowsRace.
 	RaceParameter = "race"
+	// BackgroundParameter is present for BucketRoute.IsBackground.
+	BackgroundParameter = "background"
 	// CheckpointParameter, in a GET, names the checkpoint of a segment of that store which has the bucket.
 	CheckpointParameter = "checkpoint"
 
@@ -107,6 +109,8 @@ type BucketRoute struct {
 	IsUnproven bool
 	// AllowsRace means that the sender asks PeerAddress next, so that a query may fail once the peer has loaded the bucket first.
 	AllowsRace bool
+	// IsBackground means that the sender can work without the bucket, so that its load yields to others.
+	IsBackground bool
 }
 
 // ListBucketRoutes returns the stores to ask, in order, for a bucket with a key for protocol.RankStores.
@@ -130,6 +134,9 @@ func (r BucketRoute) encodeParameters() string {
 	}
 	if r.AllowsRace {
 		parameters.Set(RaceParameter, "true")
+	}
+	if r.IsBackground {
+		parameters.Set(BackgroundParameter, "true")
 	}
 	return parameters.Encode()
 }

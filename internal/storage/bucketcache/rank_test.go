@@ -1,0 +1,124 @@
+package bucketcache_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/bucketcache"
+)
+
+// blockDelay keeps a load on its stream slot. A bucket of the fixture then takes loadDuration.
+const (
+	blockDelay   = 60 * time.Millisecond
+	loadDuration = 49 * blockDelay
+)
+
+// startLoad asks for a bucket with rank, and returns the time until it has loaded.
+func (f *fixture) startLoad(hash chain.Hash, rank bucketcache.Rank, fetch bucketlist.FetchFunc) <-chan time.Duration {
+	result, startTime := make(chan time.Duration, 1), time.Now()
+	go func() {
+		if err := f.Use(bucketcache.WithRank(f.t.Context(), rank), hash, fetch, func(*bucketlist.ServedBucket) error { return nil }); err != nil {
+			f.t.Errorf("load with rank %+v: %v", rank, err)
+		}
+		result <- time.Since(startTime)
+	}()
+	synctest.Wait()
+	return result
+}
+
+func (f *fixture) addBuckets(count int) (hashes []chain.Hash) {
+	for range count {
+		hashes = append(hashes, f.addBucket())
+	}
+	return hashes
+}
+
+func TestLoadsEndInTheOrderOfTheirRanks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1<<20)
+		ranks := []bucketcache.Rank{
+			{IsBackground: true, Checkpoint: 63}, {IsBackground: true, Checkpoint: 127},
+			{Checkpoint: 383}, {Checkpoint: 319}, {Checkpoint: 255}, {Checkpoint: 191},
+		}
+		var results []<-chan time.Duration
+		for index, hash := range f.addBuckets(len(ranks)) {
+			results = append(results, f.startLoad(hash, ranks[index], f.newSlowFetch(blockDelay, 0)))
+		}
+		var durations []time.Duration
+		for _, result := range results {
+			durations = append(durations, <-result)
+		}
+		isOrdered := max(durations[4], durations[5]) < min(durations[2], durations[3]) &&
+			max(durations[2], durations[3]) < min(durations[0], durations[1])
+		if !isOrdered || durations[5] > loadDuration*11/10 {
+			t.Fatalf("expected the last two loads after about %v, and the first two last; actual %v", loadDuration, durations)
+		}
+	})
+}
+
+func TestQueuedLoadSendsNoRequestUntilAnUrgentCallerPromotesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1<<20)
+		hashes, fetch := f.addBuckets(3), f.newSlowFetch(blockDelay, 0)
+		first, second := f.startLoad(hashes[0], bucketcache.Rank{Checkpoint: 127}, fetch), f.startLoad(hashes[1], bucketcache.Rank{Checkpoint: 127}, fetch)
+		background := f.startLoad(hashes[2], bucketcache.Rank{IsBackground: true, Checkpoint: 63}, fetch)
+		if time.Sleep(time.Second); f.fetchCount.Load() != 2 {
+			t.Errorf("expected 2 fetches, actual %d", f.fetchCount.Load())
+		}
+		if duration := <-f.startLoad(hashes[2], bucketcache.Rank{Checkpoint: 63}, fetch); duration > loadDuration*12/10 {
+			t.Errorf("expected the promoted load after about %v, actual %v", loadDuration, duration)
+		}
+		_, _, _ = <-first, <-second, <-background
+	})
+}
+
+func TestStalledLoadsDoNotHoldBackAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1<<20)
+		hashes, fetch := f.addBuckets(3), f.newSlowFetch(time.Second, 0)
+		first, second := f.startLoad(hashes[0], bucketcache.Rank{}, fetch), f.startLoad(hashes[1], bucketcache.Rank{}, fetch)
+		if duration := <-f.startLoad(hashes[2], bucketcache.Rank{IsBackground: true}, f.fetch); duration > time.Second/2 {
+			t.Errorf("expected the background load within 500ms, actual %v", duration)
+		}
+		_, _ = <-first, <-second
+	})
+}
+
+func TestUninterruptibleLoadYieldsToNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1<<20)
+		hashes, fetch := f.addBuckets(3), f.newSlowFetch(blockDelay, 0)
+		background := f.startLoad(hashes[0], bucketcache.Rank{IsBackground: true}, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+			bucketcache.BeginUninterruptible(ctx)
+			return fetch(ctx, hash, consume)
+		})
+		first, second := f.startLoad(hashes[1], bucketcache.Rank{}, fetch), f.startLoad(hashes[2], bucketcache.Rank{}, fetch)
+		if duration := <-background; duration > loadDuration*11/10 {
+			t.Errorf("expected the load after about %v, actual %v", loadDuration, duration)
+		}
+		_, _ = <-first, <-second
+	})
+}
+
+func TestRivalTakesAQueuedLoadOnlyIfItIsUrgent(t *testing.T) {
+	for isBackground, expectedError := range map[bool]error{false: bucketcache.ErrRivalLoaded, true: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			local, other := newFixture(t, 1<<20), newFixture(t, 1<<20)
+			hash, rival := local.addBucket(), cacheRival{other, other.addBucket(), 0}
+			hashes, fetch := local.addBuckets(2), local.newSlowFetch(blockDelay, 0)
+			first, second := local.startLoad(hashes[0], bucketcache.Rank{}, fetch), local.startLoad(hashes[1], bucketcache.Rank{}, fetch)
+			ctx := bucketcache.WithRank(t.Context(), bucketcache.Rank{IsBackground: isBackground, Checkpoint: 127})
+			err := local.UseOrRace(ctx, hash, local.fetch, rival, func(*bucketlist.ServedBucket) error { return nil })
+			_, _ = <-first, <-second
+			if fetchCount := local.fetchCount.Load() + other.fetchCount.Load(); !errors.Is(err, expectedError) || fetchCount != 3 {
+				t.Fatalf("isBackground=%t: expected error %v and 3 fetches, actual %v and %d", isBackground, expectedError, err, fetchCount)
+			}
+		})
+	}
+}
