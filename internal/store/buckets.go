@@ -107,7 +107,8 @@ func (s *server) useBucket(
 	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // The cache abandons a fetch that stalls.
 	defer keepAlive.Stop()
 	var isLoaded bool
-	err := s.bucketCache.UseOrRace(bucketcache.WithRank(request.Context(), parseRank(request)), hash, fetch, rival, func(bucket *bucketlist.ServedBucket) error {
+	ctx := bucketcache.WithRank(request.Context(), parseRank(request))
+	err := s.bucketCache.UseOrRace(ctx, hash, fetch, rival, func(bucket *bucketlist.ServedBucket) error {
 		keepAlive.Stop()
 		isLoaded = true
 		return use(bucket)

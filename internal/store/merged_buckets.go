@@ -25,7 +25,7 @@ const (
 	// inputLoadTimeout ends the wait for the inputs, since false state files could make two merges wait for each other.
 	inputLoadTimeout = time.Minute
 	// maxAwaitedInputLevel is the deepest level whose snaps a merge waits for. They load in a few seconds.
-	// The chunks that wait for a larger merge would wait a third longer; see journal/mirror-bytes.md.
+	// A segment would wait a third longer for the object of a larger merge; see journal/mirror-bytes.md.
 	maxAwaitedInputLevel = 7
 )
 
@@ -50,7 +50,7 @@ func (s *server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastRes
 	}
 	inputs, err := s.planMerge(ctx, id, timeout)
 	if err == nil && !isLastResort {
-		err = checkMergeInputs(inputs)
+		err = checkMergeInputs(inputs, bucketcache.IsUrgent(ctx))
 	}
 	if err != nil {
 		return err
@@ -153,14 +153,15 @@ func (s *server) planMerge(ctx context.Context, id segment.ObjectID, timeout tim
 	return inputs, nil
 }
 
-// checkMergeInputs returns an error if the bucket of inputs should come from the mirrors.
-func checkMergeInputs(inputs []*mergeInput) error {
+// checkMergeInputs returns an error if the bucket of inputs should come from the mirrors. An urgent
+// merge waits for no input, since that delays the first chunks by a third; see journal/first-loads.md.
+func checkMergeInputs(inputs []*mergeInput, isUrgent bool) error {
 	absentCount := 0
 	for _, input := range inputs {
 		switch {
 		case input.status == storeclient.BucketUnknown:
 			return fmt.Errorf("store %s did not answer for input %s", input.routes[0].Address, input.Hash)
-		case input.status != storeclient.BucketComplete && input.Level > maxAwaitedInputLevel:
+		case input.status != storeclient.BucketComplete && (isUrgent || input.Level > maxAwaitedInputLevel):
 			return fmt.Errorf("input %s of level %d is not loaded", input.Hash, input.Level)
 		case input.status == storeclient.BucketAbsent:
 			absentCount++

@@ -33,7 +33,8 @@ func (l *lease) recordHomes(state *archive.State) {
 	for level, listed := range state.Levels {
 		for isCurr, hash := range map[bool]chain.Hash{true: listed.Curr, false: listed.Snap} {
 			home := bucketHome{key: binary.BigEndian.Uint64(hash[:]), isShared: level > firstSharedLevel || level == firstSharedLevel && !isCurr}
-			if home.isShared {
+			// The last curr of a period becomes the snap, which a store may have loaded for a later chunk.
+			if home.isShared || level == firstSharedLevel && segment.IsStoredMerge(level, state.CurrentLedger) {
 				position := bucketlist.Position{Checkpoint: state.CurrentLedger, BucketID: bucketlist.BucketID{Level: level, IsCurr: isCurr}}
 				home.commitCheckpoint = position.GetCommitCheckpoint()
 				home.key = l.getPlacementKey(home.commitCheckpoint)

@@ -104,9 +104,7 @@ func (b *remoteBucket) sendQuery(l *lease, query []byte, isBackground bool) ([]b
 			isLast := last != nil && *last == route.Address
 			route.IsBackground = isBackground
 			answer, err := b.queryStore(l, route, query, last == nil && index == 0)
-			if l.ctx.Err() == nil && (err != nil || last != nil && !isLast) {
-				w.metrics.lookupRetries.Inc()
-			}
+			l.countLookupRetry(err != nil || last != nil && !isLast)
 			if errors.Is(err, storeclient.ErrDiskFull) {
 				fullCount++
 			} else if errors.Is(err, storeclient.ErrMirrorsUnavailable) {
@@ -115,11 +113,7 @@ func (b *remoteBucket) sendQuery(l *lease, query []byte, isBackground bool) ([]b
 			switch failure = err; {
 			case err == nil:
 				w.metrics.recordAnswer(len(query), answer.ReplyBytes)
-				if b.sizeBytes.Store(answer.BucketBytes); !isLast {
-					b.lastAddress.Store(&route.Address)
-				} else if b.queueTime.Add(int64(answer.QueueTime)) > answer.BucketBytes*int64(loadTimePerByte) {
-					b.startMove(l.getBackgroundContext(), w, routes[1:])
-				}
+				b.recordAnswer(l, answer, routes[index:], isLast)
 				retries.clearProblem()
 				return answer.Records, nil
 			case errors.Is(err, storeclient.ErrNotFound) || fullCount == len(routes):
@@ -140,6 +134,22 @@ func (b *remoteBucket) sendQuery(l *lease, query []byte, isBackground bool) ([]b
 		} else if !retries.waitAfter(l.ctx, storesChanged, fmt.Errorf("bucket %s: %w", b.id.Hash, failure)) {
 			return nil, context.Cause(l.ctx)
 		}
+	}
+}
+
+// countLookupRetry counts a retry, unless the end of the lease has caused it.
+func (l *lease) countLookupRetry(isRetry bool) {
+	if isRetry && l.ctx.Err() == nil {
+		l.worker.metrics.lookupRetries.Inc()
+	}
+}
+
+// recordAnswer follows an answer from the first of routes. isLast means that this store gave the previous one too.
+func (b *remoteBucket) recordAnswer(l *lease, answer storeclient.BucketAnswer, routes []storeclient.BucketRoute, isLast bool) {
+	if b.sizeBytes.Store(answer.BucketBytes); !isLast {
+		b.lastAddress.Store(&routes[0].Address)
+	} else if b.queueTime.Add(int64(answer.QueueTime)) > answer.BucketBytes*int64(loadTimePerByte) {
+		b.startMove(l.getBackgroundContext(), l.worker, routes[1:])
 	}
 }
 

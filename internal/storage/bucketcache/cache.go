@@ -298,7 +298,8 @@ func (c *Cache) loadBucket(added *entry, hash chain.Hash, fetch bucketlist.Fetch
 	})
 }
 
-// admittedReader reads the content of a bucket while its load has a stream slot and a core. It makes room for the content, and aborts the fetch if there is none.
+// admittedReader reads the content of a bucket while its load has a stream slot and a core.
+// It makes room for the content, and aborts the fetch if there is none.
 type admittedReader struct {
 	cache     *Cache
 	entry     *entry

@@ -71,6 +71,12 @@ func BeginUninterruptible(ctx context.Context) {
 	}
 }
 
+// IsUrgent reports whether a caller that is not in the background has asked for the load whose fetch has ctx.
+func IsUrgent(ctx context.Context) bool {
+	loading, isFetch := ctx.Value(entryKey{}).(*entry)
+	return isFetch && loading.isUrgent()
+}
+
 func (e *entry) isUrgent() bool { return e.getPriority() > classUrgent*classPriorityCount }
 
 // waitForTurn returns once the load of e has a stream slot, or ctx has ended. Until then it costs the sources nothing.

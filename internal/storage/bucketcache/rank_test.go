@@ -66,7 +66,8 @@ func TestQueuedLoadSendsNoRequestUntilAnUrgentCallerPromotesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1<<20)
 		hashes, fetch := f.addBuckets(3), f.newSlowFetch(blockDelay, 0)
-		first, second := f.startLoad(hashes[0], bucketcache.Rank{Checkpoint: 127}, fetch), f.startLoad(hashes[1], bucketcache.Rank{Checkpoint: 127}, fetch)
+		newer := bucketcache.Rank{Checkpoint: 127}
+		first, second := f.startLoad(hashes[0], newer, fetch), f.startLoad(hashes[1], newer, fetch)
 		background := f.startLoad(hashes[2], bucketcache.Rank{IsBackground: true, Checkpoint: 63}, fetch)
 		if time.Sleep(time.Second); f.fetchCount.Load() != 2 {
 			t.Errorf("expected 2 fetches, actual %d", f.fetchCount.Load())
@@ -94,10 +95,11 @@ func TestUninterruptibleLoadYieldsToNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1<<20)
 		hashes, fetch := f.addBuckets(3), f.newSlowFetch(blockDelay, 0)
-		background := f.startLoad(hashes[0], bucketcache.Rank{IsBackground: true}, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+		merge := func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 			bucketcache.BeginUninterruptible(ctx)
 			return fetch(ctx, hash, consume)
-		})
+		}
+		background := f.startLoad(hashes[0], bucketcache.Rank{IsBackground: true}, merge)
 		first, second := f.startLoad(hashes[1], bucketcache.Rank{}, fetch), f.startLoad(hashes[2], bucketcache.Rank{}, fetch)
 		if duration := <-background; duration > loadDuration*11/10 {
 			t.Errorf("expected the load after about %v, actual %v", loadDuration, duration)
