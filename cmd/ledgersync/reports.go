@@ -15,7 +15,6 @@ import (
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/report"
 	"ledgersync/internal/command/statustext"
-	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/wire/nodeclient"
 )
@@ -49,7 +48,7 @@ func (f *reportFlags) addParameter(command *cobra.Command, name, usage string) {
 }
 
 func (f *reportFlags) addStateParameters(command *cobra.Command) {
-	f.addParameter(command, "ledger", "`ledger` after which the balances held (default: the watermark)")
+	f.addParameter(command, "ledger", "`ledger` after which the state held (default: the watermark)")
 	f.addParameter(command, "at", "`time` with a zone, or the end of a date in UTC, in place of --ledger")
 	f.endFlags = []string{"ledger", "at"}
 }
@@ -141,7 +140,7 @@ With several accounts, or --accounts, it writes all statements below one header.
 	flags.addParameter(command, "to", "last `ledger` (default: the watermark)")
 	flags.addParameter(command, "from-time", "`time` with a zone, or the start of a date in UTC, in place of --from")
 	flags.addParameter(command, "to-time", "`time` with a zone, or the end of a date in UTC, in place of --to")
-	flags.addParameter(command, "asset", "only this `asset`: XLM, CODE:ISSUER or a liquidity pool ID")
+	flags.addParameter(command, "asset", "only this `asset`: XLM, CODE:ISSUER, a liquidity pool ID, or the C... address of a token")
 	flags.addParameter(command, "memo", "only movements with this `memo` or muxed ID: a text, an ID, or a hash in hex or base64")
 	flags.endFlags = []string{"to", "to-time"}
 	return command
@@ -150,12 +149,13 @@ With several accounts, or --accounts, it writes all statements below one header.
 func newBalancesCommand() *cobra.Command {
 	var flags reportFlags
 	var file accountFileFlags
+	var hasTokens bool
 	command := &cobra.Command{
 		Use:   "balances [ACCOUNT...] --node URL",
 		Short: "Write the balances of any number of accounts at one ledger as CSV",
 		Long: `Balances writes one row for each asset of each account. An account that did not
 exist at that ledger has one row without an asset. A repeated account is reported,
-and written once.`,
+and written once. An account may be a contract, whose SEP-41 tokens are listed too.`,
 		Example: "  ledgersync balances --accounts customers.csv --at 2024-12-31 --node http://127.0.0.1:8000",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			accounts, err := file.listUniqueAccounts(command, arguments)
@@ -163,10 +163,11 @@ and written once.`,
 				return err
 			}
 			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				absentCount, err := report.WriteBalances(command.Context(), client, accounts, parameters, output)
-				if absentCount > 0 {
-					fmt.Fprintf(command.ErrOrStderr(), "%d of %d accounts did not exist at that ledger.\n", absentCount, len(accounts))
+				summary, err := report.WriteBalances(command.Context(), client, accounts, hasTokens, parameters, output)
+				if err == nil && summary.AbsentCount > 0 {
+					fmt.Fprintf(command.ErrOrStderr(), "%d of %d accounts did not exist at that ledger.\n", summary.AbsentCount, len(accounts))
 				}
+				printNotes(command, summary.Notes)
 				return err
 			})
 		},
@@ -174,6 +175,7 @@ and written once.`,
 	flags.register(command)
 	flags.addStateParameters(command)
 	file.register(command)
+	command.Flags().BoolVar(&hasTokens, "tokens", false, "also list the SEP-41 tokens of G... accounts, which takes a request for each")
 	return command
 }
 
@@ -211,12 +213,12 @@ func listAccounts(command *cobra.Command, arguments []string, path, column strin
 func newHoldersCommand() *cobra.Command {
 	var flags reportFlags
 	command := &cobra.Command{
-		Use:     "holders CODE:ISSUER --node URL",
-		Short:   "Write every trust line of an asset at one ledger as CSV",
+		Use:     "holders CODE:ISSUER|TOKEN --node URL",
+		Short:   "Write the holders of an asset or of a SEP-41 token at one ledger as CSV",
 		Example: "  ledgersync holders USDC:GA5Z... --at 2024-12-31 --node http://127.0.0.1:8000",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if _, err := ledgerview.ParseAsset(arguments[0]); err != nil {
+			if err := checkAssetOrContract(arguments[0]); err != nil {
 				return newUsageError("%w", err)
 			}
 			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
@@ -228,6 +230,8 @@ func newHoldersCommand() *cobra.Command {
 	}
 	flags.register(command)
 	flags.addStateParameters(command)
+	flags.addParameter(command, "kinds",
+		"all, or a `list` of trust_lines, contracts, liquidity_pools and claimable_balances (default: trust_lines,contracts)")
 	return command
 }
 

@@ -100,7 +100,7 @@ func TestAuditorCommands(t *testing.T) {
 		balances := run("balances", "--accounts", writeTestFile(t, "accounts.csv", "\ufeffaccount,name\r\n"+account+",A\r\n")).requireExit(t, exitSuccess, "1215,"+account+",XLM,")
 		lines := strings.Split(strings.TrimSpace(balances), "\r\n")
 		run("holders", strings.Split(lines[len(lines)-1], ",")[2], "--ledger", "1215").
-			requireExit(t, exitSuccess, lines[len(lines)-1], "Only trust lines")
+			requireExit(t, exitSuccess, lines[len(lines)-1], "claimable balances that hold the asset are not listed")
 		run("ledger", "--at", "1970-01-01").requireExit(t, exitFailure, "no ledger closed by 1970-01-01")
 		closedAt := strings.Split(strings.Split(expected, "\r\n")[1], ",")[2] // of the opening balance
 		run("ledger", "--at", closedAt).requireExit(t, exitSuccess, closedAt+",59,")

@@ -7,6 +7,7 @@ import (
 	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/storage/index"
 )
 
@@ -30,15 +31,47 @@ func (h *Handler) readActivity(ctx context.Context, scope statement.Scope, seque
 		}
 		return statement.ExtractActivity(scope, sequence, ledger.CloseTime, transactions, networkID)
 	}
-	excerpt, err := h.readExcerpt(ctx, sequence, ledgerview.Selection{Account: &scope.Account, MetaScope: ledgerview.MetaOfAll})
+	closeTime, transactions, err := h.readAddressTransactions(ctx, movement.NewAccountAddress(scope.Account), sequence, ledgerview.MetaOfAll)
 	if err != nil {
 		return nil, err
 	}
-	transactions := make([]ledgerview.Transaction, len(excerpt.Transactions))
+	return statement.ExtractActivity(scope, sequence, closeTime, transactions, networkID)
+}
+
+func (h *Handler) readContractActivity(ctx context.Context, scope statement.ContractScope, sequence chain.Sequence) (
+	*statement.ContractActivity, error,
+) {
+	networkID, err := h.getNetworkID()
+	if err != nil {
+		return nil, err
+	}
+	closeTime, transactions, err := h.readAddressTransactions(ctx, scope.Holder, sequence, ledgerview.MetaOfContractTransactions)
+	if err != nil {
+		return nil, err
+	}
+	return statement.ExtractContractActivity(scope, sequence, closeTime, transactions, networkID)
+}
+
+// selectAddress selects at least the transactions that name an account or a contract.
+func selectAddress(address movement.Address, scope ledgerview.MetaScope) ledgerview.Selection {
+	if address.IsContract() {
+		return ledgerview.Selection{Contract: &address.Key, MetaScope: scope}
+	}
+	return ledgerview.Selection{Account: &address.Key, MetaScope: scope}
+}
+
+// readAddressTransactions returns the transactions of one ledger that selectAddress selects.
+func (h *Handler) readAddressTransactions(ctx context.Context, address movement.Address, sequence chain.Sequence,
+	scope ledgerview.MetaScope) (closeTime int64, transactions []ledgerview.Transaction, _ error) {
+	excerpt, err := h.readExcerpt(ctx, sequence, selectAddress(address, scope))
+	if err != nil {
+		return 0, nil, err
+	}
+	transactions = make([]ledgerview.Transaction, len(excerpt.Transactions))
 	for i := range transactions {
 		transactions[i] = excerpt.Transactions[i].Transaction
 	}
-	return statement.ExtractActivity(scope, sequence, excerpt.CloseTime, transactions, networkID)
+	return excerpt.CloseTime, transactions, nil
 }
 
 func (h *Handler) newSparseReconciler(ctx context.Context, account [32]byte) *statement.Reconciler {
@@ -49,11 +82,37 @@ func (h *Handler) newSparseReconciler(ctx context.Context, account [32]byte) *st
 	})
 }
 
-// readLedgerRows returns the rows that one ledger adds to the statement of account.
-func (h *Handler) readLedgerRows(ctx context.Context, account [32]byte, sequence chain.Sequence) ([]statement.Row, error) {
-	activity, err := h.readActivity(ctx, statement.Scope{Account: account}, sequence)
+// readLedgerRows returns the rows that one ledger adds to the statement of an account or a contract.
+func (h *Handler) readLedgerRows(ctx context.Context, holder movement.Address, sequence chain.Sequence) ([]statement.Row, error) {
+	if holder.IsContract() {
+		activity, err := h.readContractActivity(ctx, statement.ContractScope{Holder: holder}, sequence)
+		if err != nil {
+			return nil, err
+		}
+		return activity.ListMovementRows(), nil
+	}
+	activity, err := h.readActivity(ctx, statement.Scope{Account: holder.Key}, sequence)
 	if err != nil {
 		return nil, err
 	}
-	return h.newSparseReconciler(ctx, account).AppendRows(nil, activity)
+	return h.newSparseReconciler(ctx, holder.Key).AppendRows(nil, activity)
+}
+
+// ownMovements is what one transaction moved for one account or contract. Both fields are nil if none was named.
+type ownMovements struct {
+	Movements []statement.Movement `json:"movements,omitzero"`
+	// TokenMovements is apart, since its amounts have other units and are only what a contract states.
+	TokenMovements []statement.Movement `json:"token_movements,omitzero"`
+}
+
+// selectOwnMovements takes the result of readLedgerRows for the ledger of transaction.
+func (h *Handler) selectOwnMovements(holder movement.Address, rows []statement.Row, transaction *ledgerview.Transaction) (
+	ownMovements, error,
+) {
+	networkID, err := h.getNetworkID()
+	if err != nil {
+		return ownMovements{}, err
+	}
+	tokenMovements, err := statement.ListTokenMovements(holder, transaction, networkID)
+	return ownMovements{statement.ListMovements(rows, transaction.Hash), tokenMovements}, err
 }

@@ -23,8 +23,13 @@ func (h *Handler) hasEntryExisted(ctx context.Context, ledgerKey []byte, asOf ch
 
 // requirePastEntry returns an error, which calls the entry name, unless ledgerKey has existed at some ledger up to the watermark.
 func (h *Handler) requirePastEntry(ctx context.Context, ledgerKey []byte, name string) error {
+	return h.requireExistence(ctx, name, func(asOf chain.Sequence) (bool, error) { return h.hasEntryExisted(ctx, ledgerKey, asOf) })
+}
+
+// requireExistence returns an error, which has name as its subject, unless hasExistedBy holds for the watermark.
+func (h *Handler) requireExistence(ctx context.Context, name string, hasExistedBy func(chain.Sequence) (bool, error)) error {
 	// The ledgers that this store knows to be synced need no quorum.
-	hasExisted, err := h.hasEntryExisted(ctx, ledgerKey, h.backend.GetReportedLedger())
+	hasExisted, err := hasExistedBy(h.backend.GetReportedLedger())
 	if err != nil || hasExisted {
 		return err
 	}
@@ -32,14 +37,14 @@ func (h *Handler) requirePastEntry(ctx context.Context, ledgerKey []byte, name s
 	if err != nil {
 		return err
 	}
-	hasExisted, err = h.hasEntryExisted(ctx, ledgerKey, watermark.Ledger)
+	hasExisted, err = hasExistedBy(watermark.Ledger)
 	if err == nil && !hasExisted {
 		return newNotFoundError("%s does not exist at or before the watermark ledger %d", name, watermark.Ledger)
 	}
 	return err
 }
 
-// checkAsset returns an error if asset, which is not native, has had no trust line up to asOf and is likely to be mistyped:
+// checkAsset returns an error if asset, which is not native, has had no holder up to asOf and is likely to be mistyped:
 // one that differs only in case has had a trust line, or its issuer or pool has never existed.
 func (h *Handler) checkAsset(ctx context.Context, asset ledgerview.Asset, asOf chain.Sequence) error {
 	held, err := h.backend.SelectHeldAssets(ctx, []ledgerview.Asset{asset}, asOf)
@@ -48,6 +53,9 @@ func (h *Handler) checkAsset(ctx context.Context, asset ledgerview.Asset, asOf c
 	}
 	if !asset.IsIssued() {
 		return h.requirePastEntry(ctx, encodePoolKey(asset.GetKey()), "liquidity pool "+chain.Hash(asset.GetKey()).String())
+	}
+	if hasHolders, err := h.hasOtherHolders(ctx, asset, asOf); err != nil || hasHolders {
+		return err
 	}
 	held, err = h.backend.SelectHeldAssets(ctx, asset.ListCaseVariants(), asOf)
 	if err != nil {
@@ -60,12 +68,30 @@ func (h *Handler) checkAsset(ctx context.Context, asset ledgerview.Asset, asOf c
 	return h.requirePastEntry(ctx, ledgerview.EncodeBalanceKey(issuer.Key, ledgerview.NativeAsset), "issuer "+issuer.String())
 }
 
-// checkAccountAsset is checkAsset, but first asks the trust lines of account, since anyone can create one for any code.
+// hasOtherHolders reports whether a contract or a claimable balance holds asset. The issuer can pay both without any trust line.
+func (h *Handler) hasOtherHolders(ctx context.Context, asset ledgerview.Asset, asOf chain.Sequence) (bool, error) {
+	networkID, err := h.getNetworkID()
+	if err != nil {
+		return false, err
+	}
+	for kind := holdersContracts; kind < holderKindCount; kind++ {
+		if hasMembers, err := h.hasMembers(ctx, kind.getList(asset, networkID), asOf); err != nil || hasMembers {
+			return hasMembers, err
+		}
+	}
+	return false, nil
+}
+
+// checkAccountAsset is checkAsset, but first asks the trust lines of holder, since anyone can create one for any code.
 // An empty or native asset passes.
-func (h *Handler) checkAccountAsset(ctx context.Context, account [32]byte, asset ledgerview.Asset, asOf chain.Sequence) error {
+func (h *Handler) checkAccountAsset(ctx context.Context, holder movement.Address, asset ledgerview.Asset, asOf chain.Sequence) error {
 	if asset == "" || asset == ledgerview.NativeAsset {
 		return nil
 	}
+	if holder.IsContract() {
+		return h.checkAsset(ctx, asset, asOf)
+	}
+	account := holder.Key
 	if version, err := h.findVersion(ctx, ledgerview.EncodeBalanceKey(account, asset), asOf); err != nil || version.Ledger != 0 {
 		return err
 	}

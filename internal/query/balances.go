@@ -3,19 +3,13 @@ package query
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
-	"time"
 
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
-	"ledgersync/internal/storage/index"
-	"ledgersync/internal/store/reader"
 )
 
 const (
@@ -36,7 +30,15 @@ func (h *Handler) addAuditRoutes() {
 	h.handleJSON("GET /v1/ledgers", costOfLedger, h.getLedgerAtTime, "at")
 	h.handleJSON("GET /v1/ledgers/{sequence}/transactions", costOfParallelReads, h.getLedgerTransactions, "limit", "cursor")
 	h.handle("POST /v1/balances", h.serveBalances, "ledger", "at")
-	h.handleJSON("GET /v1/assets/{asset}/holders", costOfBulkReads, h.getHolders, "ledger", "at", "limit", "cursor")
+	h.handleJSON("GET /v1/assets/{asset}/holders", costOfBulkReads, h.getHolders, "ledger", "at", "limit", "cursor", "kinds")
+	h.handleJSON("GET /v1/assets/{asset}/supply", costOfBulkReads, h.getSupply, "ledger", "at", "cursor")
+	h.handleJSON("GET /v1/accounts/{id}/offers", costOfEntries, h.getOffers, "ledger", "at", "limit", "cursor")
+	h.handleJSON("GET /v1/accounts/{id}/data", costOfEntries, h.getDataEntries, "ledger", "at", "limit", "cursor")
+	h.handleJSON("GET /v1/accounts/{id}/claimable_balances", costOfEntries, h.getClaimableBalances, "ledger", "at", "limit", "cursor")
+	h.handleJSON("GET /v1/accounts/{id}/tokens", costOfRows, h.getTokens, "ledger", "at", "limit", "cursor", "token")
+	h.handleJSON("GET /v1/entries", costOfLedger, h.getEntry, "key", "ledger", "at")
+	h.handleJSON("GET /v1/claimable_balances/{id}", costOfLedger, h.getClaimableBalance, "ledger", "at")
+	h.handleJSON("GET /v1/contracts/{id}/balances", costOfRows, h.getContractBalances, "ledger", "at", "limit", "cursor")
 	h.handleJSON("GET /v1/contracts/{id}/balances/{asset}", costOfLedger, h.getContractBalance, "ledger", "at")
 	h.handleJSON("GET /v1/liquidity_pools/{id}", costOfLedger, h.getPool, "ledger", "at")
 	h.handleAdmitted("GET /v1/accounts/{id}/statement", costOfRows, h.serveStatement,
@@ -109,13 +111,20 @@ func (h *Handler) serveBalances(writer http.ResponseWriter, request *http.Reques
 }
 
 func (h *Handler) getBalances(ctx context.Context, addresses []string, parameters url.Values) (_ any, err error) {
-	accounts := make([][32]byte, len(addresses))
+	holders := make([]movement.Address, len(addresses))
+	var accounts [][32]byte
+	var contracts []chain.Hash
 	for index, address := range addresses {
-		if accounts[index], err = parseAccountID(address); err != nil {
+		if holders[index], err = parseHolderID(address); err != nil {
 			return nil, newArgumentError("accounts[%d]: %v", index, err)
 		}
+		if holders[index].IsContract() {
+			contracts = append(contracts, holders[index].Key)
+		} else {
+			accounts = append(accounts, holders[index].Key)
+		}
 	}
-	reply := &balancesReply{Accounts: make([]accountBalances, len(accounts))}
+	reply := &balancesReply{Accounts: make([]accountBalances, len(holders))}
 	if reply.Ledger, err = h.resolveStateLedger(ctx, parameters); err != nil {
 		return nil, err
 	}
@@ -123,135 +132,23 @@ func (h *Handler) getBalances(ctx context.Context, addresses []string, parameter
 	if err != nil {
 		return nil, err
 	}
+	foundContracts, err := h.findContracts(ctx, contracts, reply.Ledger)
+	if err != nil {
+		return nil, err
+	}
 	entryCount := 0
-	for index, account := range accounts {
-		if entryCount += len(found[account]); entryCount > maxEntriesPerRequest {
+	for index, holder := range holders {
+		described := &reply.Accounts[index]
+		if versions := found[holder.Key]; holder.IsContract() {
+			*described = foundContracts[holder.Key]
+			entryCount += len(described.Balances)
+		} else {
+			*described = accountBalances{Exists: versions[0].Entry != nil, Balances: describeBalances(versions, false)}
+			entryCount += len(versions)
+		}
+		if described.ID = addresses[index]; entryCount > maxEntriesPerRequest {
 			return nil, newEntryCountError()
 		}
-		reply.Accounts[index] = accountBalances{addresses[index], found[account][0].Entry != nil, describeBalances(found[account], false)}
 	}
 	return reply, nil
-}
-
-type holdersReply struct {
-	Asset      string         `json:"asset"`
-	Ledger     chain.Sequence `json:"ledger"`
-	Holders    []holderReply  `json:"holders"`
-	Notes      []string       `json:"notes"`
-	NextCursor *string        `json:"next_cursor"`
-}
-
-type holderReply struct {
-	AccountID string `json:"account_id"`
-	balance
-	LastModifiedLedger chain.Sequence `json:"last_modified_ledger"`
-}
-
-// listHolderNotes returns what a list of holders omits. Only trust lines can hold the shares of a pool.
-func listHolderNotes(asset ledgerview.Asset) []string {
-	if !asset.IsIssued() {
-		return nil
-	}
-	return []string{"Only trust lines are listed. " +
-		"Liquidity pools, claimable balances and contracts can hold the asset too, so the sum may be below its supply."}
-}
-
-// A cursor of holders has the ledger, so that all pages describe one state while the watermark moves.
-const holderCursorFormat = "%d-%x-%x"
-
-func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, error) {
-	asset, err := ledgerview.ParseAsset(request.PathValue("asset"))
-	if err != nil {
-		return nil, newArgumentError("%v", err)
-	} else if asset == ledgerview.NativeAsset {
-		return nil, newArgumentError("XLM has no trust lines, expected CODE:ISSUER")
-	}
-	parameters := request.Form
-	limit, err := parseLimit(parameters, defaultRowCount, maxRowCount)
-	if err != nil {
-		return nil, err
-	}
-	var after index.Holder
-	var cursorLedger chain.Sequence
-	cursor := parameters.Get("cursor")
-	if cursor != "" {
-		if err := scanCursor(cursor, holderCursorFormat, &cursorLedger, &after[0], &after[1]); err != nil {
-			return nil, err
-		} else if !parameters.Has("ledger") && !parameters.Has("at") {
-			parameters.Set("ledger", fmt.Sprint(cursorLedger))
-		}
-	}
-	reply := &holdersReply{Asset: asset.String(), Holders: []holderReply{}, Notes: listHolderNotes(asset)}
-	if reply.Ledger, err = h.resolveStateLedger(ctx, parameters); err != nil {
-		return nil, err
-	} else if cursor != "" && cursorLedger != reply.Ledger {
-		return nil, newCursorError(cursor)
-	}
-	// Removed trust lines are candidates too, so a page may take several searches, and may end early. Each
-	// takes about as long as all before it. A small first one has no timeout, so that a short page always advances.
-	batchContext, deadline := ctx, time.Now().Add(h.options.RequestTimeout/2)
-	if limit <= maxBulkReads {
-		batchContext = removeTimeout(ctx)
-	}
-	for searchedCount := 0; len(reply.Holders) < limit && searchedCount < maxRowCount; batchContext = ctx {
-		if searchedCount > 0 && isPageExpired(ctx, deadline) {
-			break
-		}
-		batchSize := min(max(limit-len(reply.Holders), searchedCount), maxRowCount)
-		candidates, err := h.backend.SearchHolders(batchContext, asset, after, reply.Ledger, batchSize)
-		if err == nil && len(candidates) == 0 && after == (index.Holder{}) {
-			return reply, h.checkAsset(ctx, asset, reply.Ledger)
-		}
-		var lines map[index.Holder][]holderReply
-		if err == nil {
-			lines, err = h.readHolders(batchContext, asset, candidates, reply.Ledger)
-		}
-		if err != nil && searchedCount > 0 && ctx.Err() != nil {
-			expirePage(ctx)
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		for _, after = range candidates {
-			if reply.Holders = append(reply.Holders, lines[after]...); len(reply.Holders) >= limit {
-				break
-			}
-		}
-		if searchedCount += batchSize; len(candidates) < batchSize && (len(candidates) == 0 || after == candidates[len(candidates)-1]) {
-			return reply, nil
-		}
-	}
-	reply.NextCursor = new(fmt.Sprintf(holderCursorFormat, reply.Ledger, after[0], after[1]))
-	return reply, nil
-}
-
-// scanCursor reads the fields of a cursor that was printed with format.
-func scanCursor(text, format string, fields ...any) error {
-	if _, err := fmt.Sscanf(text+"\n", format+"\n", fields...); err != nil {
-		return newCursorError(text)
-	}
-	return nil
-}
-
-// readHolders returns the trust lines of candidates that exist after ledger asOf.
-func (h *Handler) readHolders(ctx context.Context, asset ledgerview.Asset, candidates []index.Holder, asOf chain.Sequence) (map[index.Holder][]holderReply, error) {
-	keySets := make([]index.KeySet, len(candidates))
-	for candidateIndex, candidate := range candidates {
-		keySets[candidateIndex] = candidate.GetKeySet()
-	}
-	newest, err := h.searchNewest(ctx, keySets, asOf)
-	if err != nil {
-		return nil, err
-	}
-	encodedAsset := []byte(asset)
-	versions, err := h.readVersions(ctx, newest, maxBulkReads, func(selection *reader.BalanceSelection, _ index.Key) { selection.Asset = encodedAsset })
-	lines := map[index.Holder][]holderReply{}
-	for _, version := range slices.DeleteFunc(versions, func(version entryVersion) bool { return version.Entry == nil }) {
-		owner, _ := ledgerview.GetOwner(version.Key)
-		holder := index.NewEntryKey(version.Key).GetHolder()
-		lines[holder] = append(lines[holder], holderReply{
-			movement.NewAccountAddress(owner).String(), describeBalances([]entryVersion{version}, false)[0], getLastModified(version.Entry),
-		})
-	}
-	return lines, err
 }

@@ -233,7 +233,7 @@ func TestAssetThatCannotHaveExistedIsNotFound(t *testing.T) {
 		Notes   []string
 	}
 	node.getJSON("/v1/assets/USD:"+holder.Address()+"/holders?ledger=2", &page) // before its issuer's creation
-	if len(page.Holders) > 0 || !strings.Contains(fmt.Sprint(page.Notes), "pools, claimable balances and contracts") {
+	if len(page.Holders) > 0 || !strings.Contains(fmt.Sprint(page.Notes), "pools and claimable balances") {
 		t.Errorf("expected no holder and a note on other holders, actual %+v", page)
 	}
 }

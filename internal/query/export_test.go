@@ -5,3 +5,6 @@ const PageBytes = freeBodyBytes
 
 // GetGrantedBytes returns the query memory that requests hold.
 func (h *Handler) GetGrantedBytes() int64 { return h.memory.GetUsedBytes() }
+
+// ExpirePages makes each scan end its page as early as it may.
+func (h *Handler) ExpirePages() { h.pageDuration = 0 }

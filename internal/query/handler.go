@@ -108,9 +108,13 @@ type Handler struct {
 	backend Backend
 	options Options
 	mux     router
+	// pageDuration is the time after which a scan ends its page.
+	pageDuration time.Duration
 
 	genesisEntry atomic.Pointer[[]byte] // computed on first use
 	shadows      segment.ShadowCache
+	// contractAssets has the asset of deployed contracts, which never changes. It is empty for a contract that is not an asset's.
+	contractAssets *lru.Cache[chain.Hash, ledgerview.Asset]
 
 	feed ledgerFeed
 	// knownAccounts has accounts that are participants of a stitched transaction, which they stay.
@@ -130,12 +134,13 @@ func NewHandler(backend Backend, options Options) *Handler {
 	options.MinConcurrentRequests = cmp.Or(options.MinConcurrentRequests, getDefaultMinConcurrentRequests())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())
 	h := &Handler{
-		backend: backend, options: options,
+		backend: backend, options: options, pageDuration: options.RequestTimeout / 2,
 		memory: admission.NewBudget(options.MemoryBytes), streamMemory: admission.NewBudget(options.MemoryBytes),
 		bodyMemory: admission.NewBudget(bodyMemoryBytes), parserMemory: admission.NewBudget(bodyMemoryBytes),
 	}
 	h.operationCache = horizon.NewCache(options.MemoryBytes / operationCacheDivisor)
 	h.knownAccounts, _ = lru.New[[32]byte, struct{}](knownAccountCount) // fails only for a size below 1
+	h.contractAssets, _ = lru.New[chain.Hash, ledgerview.Asset](cachedContractCount)
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
 	h.handleJSON("GET /v1/watermark", costOfStatus, h.getWatermark)
 	h.handleJSON("GET /v1/ledgers/{sequence}", costOfLedger, h.getLedger)

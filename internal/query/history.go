@@ -13,6 +13,7 @@ import (
 	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/store/reader"
 )
@@ -32,7 +33,7 @@ const incompleteHistoryWarning = "this history may be incomplete: the node has n
 	"that name the account, and not those that changed its balance through an offer, inflation or a nested contract call"
 
 type historyRequest struct {
-	account      [32]byte
+	account      movement.Address
 	from, to     ledgerBound
 	order        index.Order
 	limit        int
@@ -64,7 +65,7 @@ func parseCursor(text string) (toid.ID, error) {
 func parseHistoryRequest(request *http.Request) (_ *historyRequest, err error) {
 	parameters := request.Form
 	parsed := new(historyRequest)
-	if parsed.account, err = parseAccountID(request.PathValue("id")); err != nil {
+	if parsed.account, err = parseHolderID(request.PathValue("id")); err != nil {
 		return nil, err
 	}
 	if parsed.from, parsed.to, err = parseRange(parameters); err != nil {
@@ -94,6 +95,8 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 	request, err := parseHistoryRequest(httpRequest)
 	if err == nil && request.hasMovements {
 		err = h.requireMeta("movements=true")
+	} else if err == nil && request.account.IsContract() {
+		err = h.requireMeta("the history of a contract")
 	}
 	if err != nil {
 		return nil, err
@@ -126,12 +129,12 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 	var ledgerCount int
 	// It reads as many ledgers at once as the page is likely to need.
 	getWindow := func() int { return page.limit.itemCount * ledgerCount / max(len(page.Transactions), 1) }
-	candidates := h.searchAccountLedgers(ctx, request.account, index.NewAccountKey(request.account), remaining, request.order, request.limit+1)
+	candidates := h.backend.SearchUnion(ctx, listHistoryKeys(request.account), remaining, request.order, request.limit+1)
 	type ledgerMatches struct {
 		sequence     chain.Sequence
 		transactions []accountTransaction
 	}
-	deadline := time.Now().Add(h.options.RequestTimeout / 2)
+	deadline := time.Now().Add(h.pageDuration)
 	for matches, err := range mapLedgers(ctx, candidates, getWindow, func(ctx context.Context, sequence chain.Sequence) (ledgerMatches, error) {
 		transactions, err := h.readAccountTransactions(ctx, request, sequence)
 		return ledgerMatches{sequence, transactions}, err
@@ -155,15 +158,23 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 	return reply, nil
 }
 
+// listHistoryKeys returns keys whose ledgers include those of each transaction for which statement.IsInHistory holds.
+func listHistoryKeys(holder movement.Address) []index.Key {
+	if holder.IsContract() {
+		return []index.Key{index.NewContractAccountKey(holder.Key), index.NewContractTopicKey(holder.Key)}
+	}
+	return []index.Key{index.NewAccountKey(holder.Key), index.NewAccountTopicKey(holder.Key)}
+}
+
 // accountTransaction is a transaction of an account's history.
 type accountTransaction struct {
 	reader.Transaction
-	movements []statement.Movement // nil unless they were requested
+	movements ownMovements
 }
 
 // readAccountTransactions returns the account's transactions in one ledger that follow the cursor, in the requested order.
 func (h *Handler) readAccountTransactions(ctx context.Context, request *historyRequest, sequence chain.Sequence) ([]accountTransaction, error) {
-	excerpt, err := h.readExcerpt(ctx, sequence, ledgerview.Selection{Account: &request.account, MetaScope: ledgerview.MetaOfAll})
+	excerpt, err := h.readExcerpt(ctx, sequence, selectAddress(request.account, ledgerview.MetaOfAll))
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +207,10 @@ func (h *Handler) readAccountTransactions(ctx context.Context, request *historyR
 			return nil, err
 		}
 		for matchIndex := range matches {
-			matches[matchIndex].movements = statement.ListMovements(rows, matches[matchIndex].Hash)
+			match := &matches[matchIndex]
+			if match.movements, err = h.selectOwnMovements(request.account, rows, &match.Transaction.Transaction); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if request.order == index.Descending {

@@ -52,7 +52,8 @@ func TestPagesOfHoldersAdvanceOnASlowStore(t *testing.T) {
 	for _, lookupDuration := range []time.Duration{30 * time.Millisecond, 70 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			backend := removedLinesBackend{lookupDuration: lookupDuration, isRead: map[index.KeySet]bool{}}
-			handler, path := query.NewHandler(backend, query.Options{}), "/v1/assets/USD:"+keypair.Root("issuer").Address()+"/holders?ledger=5&limit=32&cursor="
+			handler := query.NewHandler(backend, query.Options{})
+			path := "/v1/assets/USD:"+keypair.Root("issuer").Address()+"/holders?kinds=trust_lines&ledger=5&limit=32&cursor="
 			for cursor := new(string); cursor != nil; {
 				var page struct {
 					NextCursor *string `json:"next_cursor"`

@@ -10,11 +10,11 @@ import (
 
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/query/decoded"
-	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/store/reader"
 )
 
@@ -93,16 +93,15 @@ type transactionReply struct {
 	ApplicationOrder int            `json:"application_order"`
 	Successful       bool           `json:"successful"`
 	*decoded.Transaction
-	// Movements is those of one account, or nil if none was named.
-	Movements  []statement.Movement `json:"movements,omitzero"`
-	Envelope   []byte               `json:"envelope_xdr"`
-	Result     []byte               `json:"result_xdr"`
-	FeeChanges []byte               `json:"fee_changes_xdr"`
-	Meta       []byte               `json:"meta_xdr"`
+	ownMovements
+	Envelope   []byte `json:"envelope_xdr"`
+	Result     []byte `json:"result_xdr"`
+	FeeChanges []byte `json:"fee_changes_xdr"`
+	Meta       []byte `json:"meta_xdr"`
 }
 
-// newTransactionReply copies the XDR, so that a page does not retain its ledgers. movements may be nil.
-func (h *Handler) newTransactionReply(transaction *reader.Transaction, movements []statement.Movement) (transactionReply, error) {
+// newTransactionReply copies the XDR, so that a page does not retain its ledgers.
+func (h *Handler) newTransactionReply(transaction *reader.Transaction, movements ownMovements) (transactionReply, error) {
 	networkID, err := h.getNetworkID()
 	if err != nil {
 		return transactionReply{}, err
@@ -114,7 +113,7 @@ func (h *Handler) newTransactionReply(transaction *reader.Transaction, movements
 	described, err := decoded.DecodeTransaction(&transaction.Transaction, networkID)
 	return transactionReply{
 		Hash: transaction.Hash, InnerHash: transaction.InnerHash, Ledger: transaction.Ledger, ClosedAt: formatTime(transaction.CloseTime),
-		ApplicationOrder: transaction.Index + 1, Successful: transaction.IsSuccessful(), Transaction: described, Movements: movements,
+		ApplicationOrder: transaction.Index + 1, Successful: transaction.IsSuccessful(), Transaction: described, ownMovements: movements,
 		Envelope: bytes.Clone(transaction.Envelope), Result: bytes.Clone(transaction.Result),
 		FeeChanges: bytes.Clone(transaction.FeeChanges), Meta: bytes.Clone(meta),
 	}, err
@@ -126,10 +125,9 @@ func (h *Handler) getTransaction(ctx context.Context, request *http.Request) (an
 		return nil, newArgumentError("transaction %v", err)
 	}
 	parameters := request.Form
-	var account *[32]byte
+	var account movement.Address
 	if parameters.Has("account") {
-		account = new([32]byte)
-		if *account, err = parseAccountID(parameters.Get("account")); err == nil {
+		if account, err = parseHolderID(parameters.Get("account")); err == nil {
 			err = h.requireMeta("the parameter account")
 		}
 		if err != nil {
@@ -139,14 +137,18 @@ func (h *Handler) getTransaction(ctx context.Context, request *http.Request) (an
 	transaction, err := h.backend.FindTransaction(ctx, hash)
 	if err != nil {
 		return nil, err
-	} else if account == nil {
-		return h.newTransactionReply(transaction, nil)
+	} else if !parameters.Has("account") {
+		return h.newTransactionReply(transaction, ownMovements{})
 	}
-	rows, err := h.readLedgerRows(ctx, *account, transaction.Ledger)
+	rows, err := h.readLedgerRows(ctx, account, transaction.Ledger)
 	if err != nil {
 		return nil, err
 	}
-	return h.newTransactionReply(transaction, statement.ListMovements(rows, transaction.Hash))
+	movements, err := h.selectOwnMovements(account, rows, &transaction.Transaction)
+	if err != nil {
+		return nil, err
+	}
+	return h.newTransactionReply(transaction, movements)
 }
 
 // readTransactions returns a ledger and its transactions, which the caller must not modify.
@@ -171,7 +173,7 @@ type transactionPage struct {
 	NextCursor   *string            `json:"next_cursor"`
 }
 
-func (p *transactionPage) addTransaction(ctx context.Context, transaction *reader.Transaction, movements []statement.Movement) error {
+func (p *transactionPage) addTransaction(ctx context.Context, transaction *reader.Transaction, movements ownMovements) error {
 	p.limit.addItem(transaction.Envelope, transaction.Result, transaction.FeeChanges, transaction.Meta)
 	if err := reserveMemory(ctx, pageExpansion*int64(p.handler.options.MaxPageBytes-p.limit.sizeBytes)); err != nil {
 		return err
@@ -203,7 +205,8 @@ func (h *Handler) getLedgerTransactions(ctx context.Context, request *http.Reque
 	}
 	ledger, transactions, err := h.readTransactions(ctx, sequence)
 	for ; err == nil && next < len(transactions) && page.NextCursor == nil; next++ {
-		err = page.addTransaction(ctx, &reader.Transaction{Transaction: transactions[next], Ledger: sequence, CloseTime: ledger.CloseTime}, nil)
+		transaction := &reader.Transaction{Transaction: transactions[next], Ledger: sequence, CloseTime: ledger.CloseTime}
+		err = page.addTransaction(ctx, transaction, ownMovements{})
 	}
 	if next >= len(transactions) {
 		page.NextCursor = nil

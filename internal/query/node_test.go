@@ -101,6 +101,8 @@ type nodeOptions struct {
 	watermark chain.Sequence // for a source that is not the default
 	isEmpty   bool           // the watermark is 0
 	hasNoMeta bool
+	// hasExpiredPages ends each page as if its time had passed.
+	hasExpiredPages bool
 	// missingLedger, if not 0, is in a segment that the store lacks.
 	missingLedger chain.Sequence
 	// markDelay delays each command that marks segments as stitched.
@@ -178,7 +180,11 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 	if options.wrapBackend != nil {
 		served = options.wrapBackend(backend)
 	}
-	server := httptest.NewServer(query.NewHandler(served, options.Options))
+	handler := query.NewHandler(served, options.Options)
+	if options.hasExpiredPages {
+		handler.ExpirePages()
+	}
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	node.url, node.client = server.URL, server.Client()
 	return node

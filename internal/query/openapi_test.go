@@ -3,6 +3,7 @@ package query_test
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"io"
 	"net/http"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stellar/go-stellar-sdk/strkey"
+	"github.com/stellar/go-stellar-sdk/xdr"
 )
 
 var loadDescription = sync.OnceValues(func() (*openapi3.T, error) { return openapi3.NewLoader().LoadFromFile("openapi.json") })
@@ -67,9 +69,13 @@ func TestEveryDescribedPathIsServed(t *testing.T) {
 		case strings.HasPrefix(path, "/v1/clone/"): // The store serves these, and the tests of the clone request them.
 		case path == "/v1/ledgers":
 			node.getJSON(path+"?at="+formatTime(node.getCloseTime(t, 100), 0), new(map[string]any))
+		case path == "/v1/entries":
+			node.getJSON(path+"?key="+base64.StdEncoding.EncodeToString(encodeAccountKey(t, node.getRootAddress())), new(map[string]any))
+		case path == "/v1/contracts/{id}/balances":
+			node.requireError(strings.ReplaceAll(path, "{id}", formatContract(xdr.ContractId{})), http.StatusNotFound, "does not exist")
 		case strings.HasPrefix(path, "/v1/contracts/"): // The chain has no contract.
 			node.requireError(strings.NewReplacer("{id}", strkey.MustEncode(strkey.VersionByteContract, make([]byte, 32)), "{asset}", "XLM").Replace(path), http.StatusNotFound, "has no balance")
-		case strings.HasPrefix(path, "/v1/liquidity_pools/"): // Nor has it a pool.
+		case strings.HasPrefix(path, "/v1/liquidity_pools/"), strings.HasPrefix(path, "/v1/claimable_balances/"): // Nor has it these.
 			node.requireError(strings.ReplaceAll(path, "{id}", strings.Repeat("0", 64)), http.StatusNotFound, "does not exist")
 		case item.Post != nil:
 			node.postBalances(map[string]any{"accounts": []string{node.getRootAddress()}})

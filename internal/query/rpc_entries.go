@@ -12,9 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/xdrjson"
-	"ledgersync/internal/storage/index"
 )
 
 const maxLedgerEntryKeys = 200
@@ -107,16 +105,18 @@ func (h *Handler) getRPCLedgerEntries(ctx context.Context, request *ledgerEntrie
 // ledger of their TTL. That is 0 for an archived entry, and an expired temporary entry does not exist.
 func (h *Handler) findEntryWithTTL(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (entry []byte, liveUntil *uint32, err error) {
 	view := xdr.LedgerKeyView(ledgerKey)
-	if entry, err = h.findEntry(ctx, ledgerKey, asOf); err != nil || view.MustType() != xdr.LedgerEntryTypeContractData && view.MustType() != xdr.LedgerEntryTypeContractCode {
+	if view.MustType() != xdr.LedgerEntryTypeContractData && view.MustType() != xdr.LedgerEntryTypeContractCode {
+		entry, err = h.findEntry(ctx, ledgerKey, asOf)
 		return entry, nil, err
 	}
 	isTemporary := view.MustType() == xdr.LedgerEntryTypeContractData &&
 		view.MustContractData().MustDurability().MustValue() == xdr.ContractDataDurabilityTemporary
-	if entry == nil {
-		if !isTemporary {
-			entry, err = h.findEvictedEntry(ctx, ledgerKey, asOf)
-		}
-		return entry, new(uint32), err
+	version, err := h.findArchivableVersion(ctx, ledgerKey, asOf)
+	switch entry = version.Entry; {
+	case err != nil || entry == nil || (version.IsEvicted && isTemporary):
+		return nil, nil, err
+	case version.IsEvicted:
+		return entry, new(uint32), nil
 	}
 	lastLive, err := h.findLiveUntilLedger(ctx, ledgerKey, asOf)
 	switch {
@@ -128,30 +128,4 @@ func (h *Handler) findEntryWithTTL(ctx context.Context, ledgerKey []byte, asOf c
 		return nil, nil, nil
 	}
 	return entry, new(uint32), nil
-}
-
-// findEvictedEntry returns the last value of an absent entry if it was evicted, and nil if it was deleted or never existed.
-func (h *Handler) findEvictedEntry(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) ([]byte, error) {
-	for sequence, err := range h.backend.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
-		if err != nil {
-			return nil, err
-		}
-		ledger, err := h.readLedger(ctx, sequence)
-		if err != nil {
-			return nil, err
-		}
-		var isChanged, isEvicted bool
-		err = ledgerview.VisitLedgerMeta(ledger.Meta, ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
-			if bytes.Equal(change.Key, ledgerKey) {
-				isChanged, isEvicted = true, change.Stage == ledgerview.StageEviction
-			}
-		}})
-		switch {
-		case err == nil && isEvicted:
-			return h.findEntry(ctx, ledgerKey, sequence-1)
-		case err != nil || isChanged:
-			return nil, err
-		}
-	}
-	return nil, nil
 }

@@ -51,14 +51,17 @@ func (c *scriptedChain) finishWithInvocation(call *xdr.InvokeContractArgs, event
 	header := c.decodeMeta(c.t, c.GetRange().Last).LedgerHeaderHistoryEntry()
 	header.Header.LedgerVersion, header.Header.ScpValue.CloseTime = 23, header.Header.ScpValue.CloseTime+5
 	header.Header.TxSetResultHash = sha256.Sum256(segmenttest.Encode(c.t, xdr.TransactionResultSet{Results: []xdr.TransactionResultPair{result}}))
+	classicPhase := xdr.TransactionPhase{V0Components: &[]xdr.TxSetComponent{}}
 	meta := &xdr.LedgerCloseMetaV2{
 		LedgerHeader: header,
-		TxSet: xdr.GeneralizedTransactionSet{V: 1, V1TxSet: &xdr.TransactionSetV1{Phases: []xdr.TransactionPhase{{V0Components: &[]xdr.TxSetComponent{
-			{TxsMaybeDiscountedFee: &xdr.TxSetComponentTxsMaybeDiscountedFee{Txs: []xdr.TransactionEnvelope{envelope}}},
-		}}}}},
+		TxSet: xdr.GeneralizedTransactionSet{V: 1, V1TxSet: &xdr.TransactionSetV1{Phases: []xdr.TransactionPhase{classicPhase,
+			{V0Components: &[]xdr.TxSetComponent{
+				{TxsMaybeDiscountedFee: &xdr.TxSetComponentTxsMaybeDiscountedFee{Txs: []xdr.TransactionEnvelope{envelope}}},
+			}}}}},
 		TxProcessing: []xdr.TransactionResultMetaV1{
 			{Result: result, TxApplyProcessing: xdr.TransactionMeta{V: 4, V4: &xdr.TransactionMetaV4{
-				Operations: []xdr.OperationMetaV2{{Events: events}}, SorobanMeta: &xdr.SorobanTransactionMetaV2{ReturnValue: &preimage.ReturnValue},
+				Operations:  []xdr.OperationMetaV2{{Events: events, Changes: c.callChanges}},
+				SorobanMeta: &xdr.SorobanTransactionMetaV2{ReturnValue: &preimage.ReturnValue},
 			}}},
 		},
 	}

@@ -26,6 +26,8 @@ type scriptedChain struct {
 	t        *testing.T
 	producer *replay.Producer
 	memo     txnbuild.Memo // of the transactions that are built next
+	// callChanges is those of the next contract call.
+	callChanges xdr.LedgerEntryChanges
 }
 
 func newScriptedChain(t *testing.T) *scriptedChain { return newScriptedChainAtProtocol(t, 19) }

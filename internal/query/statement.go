@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
+	"math/big"
 	"net/http"
 	"slices"
 	"strconv"
@@ -25,30 +26,27 @@ const maxStatementLedgers = 10_000
 
 type statementRequest struct {
 	account movement.Address // if it is muxed, its ID is a filter
-	asset   ledgerview.Asset // empty for all
-	memo    string           // empty for all
-	memoID  *uint64          // the value of memo, if that is the decimal form of a muxed ID
-	isCSV   bool
-	limit   int
+	// assetOrToken is zero for all assets.
+	assetOrToken
+	memo   string  // empty for all
+	memoID *uint64 // the value of memo, if that is the decimal form of a muxed ID
+	isCSV  bool
+	limit  int
 	// ledgers never includes ledger 1, which has no movements. The opening
 	// balances are those of the ledger before it, and the closing ones count as the ledger after it.
 	ledgers chain.Range
 	// start and skipCount are the ledger of the first row to return, and the rows before it in that ledger.
 	start     chain.Sequence
 	skipCount int
+	// tokenBalance is the sum of the token's events before ledger firstUnsummed.
+	tokenBalance  *big.Int
+	firstUnsummed chain.Sequence
+	// omittedTokens is filled while the statement is read, with the first maxOmittedTokens that have movements.
+	omittedTokens []chain.Hash
 	// isBeforeAccount is set while the statement is read, if the account was created after ledgers.
 	isBeforeAccount bool
 	// omitsIssuerRows is set while the statement is read, once a ledger has statement.Activity.OmitsIssuerRows.
 	omitsIssuerRows bool
-}
-
-// getCursorFormat returns the format of the last ledger of the statement, the ledger of the next row, and the rows before it in
-// that ledger. Its version changes with the rows of a ledger or their order. The status page reads the first field.
-func (r *statementRequest) getCursorFormat() string {
-	if r.isComplete() {
-		return "%d-%d-%d-v2"
-	}
-	return "%d-%d-%d-v3"
 }
 
 // parseMemo returns the form of ledgerview.GetMemo. A hash, which is longer than any text, may also be in hex.
@@ -79,9 +77,9 @@ func parseMemoID(memo string) *uint64 {
 // parseStatementOptions reads the account and every parameter but the range and the cursor.
 func parseStatementOptions(request *http.Request) (_ *statementRequest, err error) {
 	parameters := request.Form
-	parsed := &statementRequest{isCSV: parameters.Get("format") == "csv"}
+	parsed := &statementRequest{isCSV: parameters.Get("format") == "csv", tokenBalance: new(big.Int), firstUnsummed: 1}
 	if parsed.account, err = movement.ParseAccountAddress(request.PathValue("id")); err == nil && parameters.Has("asset") {
-		parsed.asset, err = ledgerview.ParseAsset(parameters.Get("asset"))
+		parsed.assetOrToken, err = parseAssetOrToken(parameters.Get("asset"))
 	}
 	switch format := parameters.Get("format"); {
 	case err != nil:
@@ -112,8 +110,9 @@ func (h *Handler) parseStatementRequest(ctx context.Context, request *http.Reque
 	}
 	var cursorLast chain.Sequence
 	if cursor != "" {
-		if err := scanCursor(cursor, parsed.getCursorFormat(), &cursorLast, &parsed.start, &parsed.skipCount); err != nil {
-			return nil, err
+		lastText, _, _ := strings.Cut(cursor, "-")
+		if cursorLast, err = parseSequence("cursor", lastText); err != nil {
+			return nil, newCursorError(cursor)
 		} else if to == (ledgerBound{}) {
 			to.ledger = cursorLast
 		}
@@ -124,14 +123,14 @@ func (h *Handler) parseStatementRequest(ctx context.Context, request *http.Reque
 	if parsed.ledgers, err = h.resolveStatementRange(ctx, from, to); err != nil {
 		return nil, err
 	}
-	if cursor == "" {
-		parsed.start = parsed.ledgers.First - 1
-		return parsed, h.checkAccountAsset(ctx, parsed.account.Key, parsed.asset, parsed.ledgers.Last)
+	if err := h.resolveAssetContract(ctx, &parsed.assetOrToken, parsed.ledgers.Last); err != nil {
+		return nil, err
 	}
-	if cursorLast != parsed.ledgers.Last || parsed.start < parsed.ledgers.First-1 || parsed.start > cursorLast+1 || parsed.skipCount < 0 {
-		return nil, newCursorError(cursor)
+	if cursor != "" {
+		return parsed, parsed.parseCursor(cursor)
 	}
-	return parsed, nil
+	parsed.start = parsed.ledgers.First - 1
+	return parsed, h.checkAccountAsset(ctx, parsed.account, parsed.asset, parsed.ledgers.Last)
 }
 
 // resolveStatementRange may return an empty range, for a period in which no ledger closed.
@@ -184,6 +183,8 @@ type rowGroup struct {
 	rows   []statement.Row
 	// otherPayments holds the matching part of statement.Activity.OtherPayments.
 	otherPayments []statement.Row
+	// These are the running balance of a token's statement. That of the opening balance includes its ledger.
+	tokenBalanceBefore, tokenBalanceAfter *big.Int
 }
 
 // readStatement yields the matching rows from request.start on, and ends after
@@ -191,7 +192,8 @@ type rowGroup struct {
 func (h *Handler) readStatement(ctx context.Context, request *statementRequest) iter.Seq2[rowGroup, error] {
 	return func(yield func(rowGroup, error) bool) {
 		errStopped := errors.New("the caller has stopped")
-		isEmpty := request.start < request.ledgers.First // A later page cannot tell.
+		// A later page cannot tell, and a token can be paid to an address without an account.
+		isEmpty := request.start < request.ledgers.First && !request.isToken()
 		err := h.visitStatement(ctx, request, func(group rowGroup) error {
 			group.rows = slices.DeleteFunc(group.rows, func(row statement.Row) bool { return !request.matches(&row) })
 			isEmpty = isEmpty && len(group.rows)+len(group.otherPayments) == 0
@@ -216,8 +218,13 @@ func (h *Handler) readStatement(ctx context.Context, request *statementRequest) 
 type visitRowsFunc func(rowGroup) error
 
 func (h *Handler) visitStatement(ctx context.Context, request *statementRequest, visit visitRowsFunc) error {
-	remaining := chain.Range{First: max(request.start, request.ledgers.First), Last: request.ledgers.Last}
-	if !request.isComplete() {
+	remaining := request.getRemainingLedgers()
+	switch {
+	case request.isToken():
+		return h.visitTokenStatement(ctx, request, visit)
+	case request.account.IsContract():
+		return h.visitContractStatement(ctx, request, visit)
+	case !request.isComplete():
 		return h.visitMovements(ctx, request, remaining, visit, h.newSparseReconciler(ctx, request.account.Key))
 	}
 	closing, err := h.findBalanceRows(ctx, request, statement.TypeClosingBalance, remaining.Last, nil)
@@ -247,37 +254,51 @@ func (h *Handler) visitStatement(ctx context.Context, request *statementRequest,
 	return visit(rowGroup{ledger: remaining.Last + 1, rows: closing})
 }
 
-func (h *Handler) visitMovements(ctx context.Context, request *statementRequest, within chain.Range, visit visitRowsFunc, reconciler *statement.Reconciler) error {
-	var rows []statement.Row
-	var ledgerCount, rowCount int
-	getWindow := func() int { // as many ledgers as the page is likely to need
-		if request.isCSV {
-			return maxParallelReads
-		}
-		return max((request.limit-rowCount)*ledgerCount/max(rowCount, 1), 2)
+// readWindow is the number of ledgers that a statement reads at once: as many as its page is likely to need.
+type readWindow struct {
+	request               *statementRequest
+	ledgerCount, rowCount int
+}
+
+func (w *readWindow) getSize() int {
+	if w.request.isCSV {
+		return maxParallelReads
 	}
-	candidates, scope := h.searchStatementLedgers(ctx, request, within), request.getScope()
-	for activity, err := range mapLedgers(ctx, candidates, getWindow, func(ctx context.Context, sequence chain.Sequence) (*statement.Activity, error) {
-		activity, err := h.readActivity(ctx, scope, sequence)
-		if err != nil {
-			return nil, err
+	return max((w.request.limit-w.rowCount)*w.ledgerCount/max(w.rowCount, 1), 2)
+}
+
+func (w *readWindow) addLedger(rows []statement.Row) {
+	w.ledgerCount++
+	for index := range rows {
+		if w.request.matches(&rows[index]) {
+			w.rowCount++
 		}
-		return activity, h.selectOtherPayments(ctx, request, activity)
-	}) {
+	}
+}
+
+func (h *Handler) visitMovements(ctx context.Context, request *statementRequest, within chain.Range, visit visitRowsFunc,
+	reconciler *statement.Reconciler) error {
+	var rows []statement.Row
+	window := &readWindow{request: request}
+	candidates, scope := h.searchStatementLedgers(ctx, request, within), request.getScope()
+	for activity, err := range mapLedgers(ctx, candidates, window.getSize,
+		func(ctx context.Context, sequence chain.Sequence) (*statement.Activity, error) {
+			activity, err := h.readActivity(ctx, scope, sequence)
+			if err != nil {
+				return nil, err
+			}
+			return activity, h.selectOtherPayments(ctx, request, activity)
+		}) {
 		if err == nil {
 			rows, err = reconciler.AppendRows(rows[:0], activity)
 		}
 		if err != nil {
 			return err
 		}
-		for index := range rows {
-			if request.matches(&rows[index]) {
-				rowCount++
-			}
-		}
-		ledgerCount++
+		window.addLedger(rows)
+		request.addOmittedTokens(activity.OmittedTokens)
 		request.omitsIssuerRows = request.omitsIssuerRows || activity.OmitsIssuerRows
-		if err := visit(rowGroup{activity.Ledger, rows, activity.OtherPayments}); err != nil {
+		if err := visit(rowGroup{ledger: activity.Ledger, rows: rows, otherPayments: activity.OtherPayments}); err != nil {
 			return err
 		}
 	}
@@ -330,7 +351,7 @@ func (h *Handler) readStatementPage(ctx context.Context, request *statementReque
 			return nil, err
 		}
 		if deadline.IsZero() { // Each page looks up the balances first, so it scans for longer where that is slow.
-			deadline = time.Now().Add(min(max(3*time.Since(start), h.options.RequestTimeout/2), 2*h.options.RequestTimeout))
+			deadline = time.Now().Add(min(max(3*time.Since(start), h.pageDuration), 2*h.options.RequestTimeout))
 		}
 		next := 0
 		if group.ledger == request.start {
@@ -340,7 +361,7 @@ func (h *Handler) readStatementPage(ctx context.Context, request *statementReque
 			reply.Movements = append(reply.Movements, formatter.FormatRecord(&group.rows[next]))
 		}
 		if next < len(group.rows) {
-			reply.NextCursor = new(fmt.Sprintf(request.getCursorFormat(), reply.To, group.ledger, next))
+			reply.NextCursor = request.formatCursor(group.ledger, next, group.tokenBalanceBefore)
 			break
 		}
 		// They belong to the page that completes their ledger.
@@ -349,7 +370,7 @@ func (h *Handler) readStatementPage(ctx context.Context, request *statementReque
 		}
 		isPageOver := ledgerCount >= maxStatementLedgers || len(reply.OtherPayments) >= request.limit || isPageExpired(ctx, deadline)
 		if isPageOver && group.ledger <= reply.To {
-			reply.NextCursor = new(fmt.Sprintf(request.getCursorFormat(), reply.To, group.ledger+1, 0))
+			reply.NextCursor = request.formatCursor(group.ledger+1, 0, group.tokenBalanceAfter)
 			break
 		}
 	}

@@ -2,12 +2,9 @@ package query
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
-
-	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/chain"
@@ -23,7 +20,7 @@ func (r *statementRequest) isSearch() bool { return r.memo != "" || r.account.Is
 
 // selectsOwnAsset reports whether the statement is an issuer's of an asset that it issues.
 func (r *statementRequest) selectsOwnAsset() bool {
-	return r.asset != "" && r.asset.IsIssuedBy(r.account.Key)
+	return r.asset != "" && !r.account.IsContract() && r.asset.IsIssuedBy(r.account.Key)
 }
 
 // isComplete reports whether the statement has every change of the balances that it selects, and so opening and closing balances.
@@ -64,8 +61,35 @@ func (r *statementRequest) listNotes() (notes []string) {
 	case r.omitsIssuerRows && r.asset == "":
 		notes = append(notes, omittedIssuerRowsNote)
 	}
-	if r.isSearch() && r.asset == "" {
+	return append(notes, r.listContractNotes()...)
+}
+
+// maxOmittedTokens bounds the notes of a page, since anyone can name an account in the events of a token.
+const maxOmittedTokens = 10
+
+func (r *statementRequest) addOmittedTokens(tokens []chain.Hash) {
+	for _, token := range tokens {
+		if len(r.omittedTokens) < maxOmittedTokens && !slices.Contains(r.omittedTokens, token) {
+			r.omittedTokens = append(r.omittedTokens, token)
+		}
+	}
+}
+
+func (r *statementRequest) listContractNotes() (notes []string) {
+	if r.isSearch() && (r.isToken() || r.account.IsContract()) {
+		notes = append(notes, "Failed contract calls were not searched.")
+	}
+	switch {
+	case r.isToken():
+		notes = append(notes, tokenNote)
+	case r.asset != "":
+	case r.isSearch():
 		notes = append(notes, "Tokens that a contract keeps in its own storage were not searched.")
+	default:
+		for _, token := range r.omittedTokens {
+			notes = append(notes, fmt.Sprintf("The token %s moved too. It is listed only if it is the selected asset.",
+				movement.NewContractAddress(token)))
+		}
 	}
 	return notes
 }
@@ -73,10 +97,12 @@ func (r *statementRequest) listNotes() (notes []string) {
 // listCSVNotes is listNotes for the header of a reply, which precedes the rows.
 func (r *statementRequest) listCSVNotes() []string {
 	switch notes := r.listNotes(); {
+	case r.isToken():
+		return notes
 	case r.isSearch():
 		return append(notes, "Failed payments and claimable balances are listed only in JSON.")
 	case r.asset == "":
-		return append(notes, omittedIssuerRowsNote)
+		return append(notes, omittedIssuerRowsNote, "A SEP-41 token is listed only if it is selected.")
 	default:
 		return notes
 	}
@@ -152,9 +178,7 @@ func (h *Handler) selectOtherPayments(ctx context.Context, request *statementReq
 
 // findClaimState returns what has become of a claimable balance by the end of the statement.
 func (h *Handler) findClaimState(ctx context.Context, request *statementRequest, balance movement.Address) (movement.Type, error) {
-	ledgerKey := binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeClaimableBalance))
-	ledgerKey = binary.BigEndian.AppendUint32(ledgerKey, uint32(xdr.ClaimableBalanceIdTypeClaimableBalanceIdTypeV0))
-	version, err := h.findVersion(ctx, append(ledgerKey, balance.Key[:]...), request.ledgers.Last)
+	version, err := h.findVersion(ctx, ledgerview.EncodeClaimableBalanceKey(balance.Key), request.ledgers.Last)
 	if err != nil || version.Entry != nil {
 		return statement.TypeUnclaimedBalance, err
 	}
@@ -167,6 +191,9 @@ func (h *Handler) findClaimState(ctx context.Context, request *statementRequest,
 
 // checkAccountCreation is for a statement without rows. It sets request.isBeforeAccount, or fails if the account has never existed.
 func (h *Handler) checkAccountCreation(ctx context.Context, request *statementRequest) error {
+	if request.account.IsContract() {
+		return h.checkContractCreation(ctx, request)
+	}
 	ledgerKey := ledgerview.EncodeBalanceKey(request.account.Key, ledgerview.NativeAsset)
 	hasExisted, err := h.hasEntryExisted(ctx, ledgerKey, request.ledgers.Last)
 	if err != nil || hasExisted {
@@ -174,4 +201,15 @@ func (h *Handler) checkAccountCreation(ctx context.Context, request *statementRe
 	}
 	request.isBeforeAccount = true
 	return h.requirePastEntry(ctx, ledgerKey, "account "+request.account.Unmux().String())
+}
+
+func (h *Handler) checkContractCreation(ctx context.Context, request *statementRequest) error {
+	hasExisted, err := h.hasContractExisted(ctx, request.account.Key, request.ledgers.Last)
+	if err != nil || hasExisted {
+		return err
+	}
+	request.isBeforeAccount = true
+	return h.requireExistence(ctx, "contract "+request.account.String(), func(asOf chain.Sequence) (bool, error) {
+		return h.hasContractExisted(ctx, request.account.Key, asOf)
+	})
 }

@@ -14,10 +14,19 @@ import (
 
 	"ledgersync/internal/platform/textfile"
 	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
 )
 
-// CheckAccount returns an error unless text is a G... address.
+// CheckAccount returns an error unless text is a G... address or the C... address of a contract.
 func CheckAccount(text string) error {
+	if _, err := movement.ParseContractAddress(text); err == nil || contractPattern.MatchString(text) {
+		return err
+	}
+	return CheckClassicAccount(text)
+}
+
+// CheckClassicAccount returns an error unless text is a G... address.
+func CheckClassicAccount(text string) error {
 	if strkey.IsValidEd25519PublicKey(text) {
 		return nil
 	} else if secretPattern.MatchString(text) {
@@ -44,7 +53,8 @@ func RemoveDuplicates(accounts []string) (unique, repeated []string) {
 const delimiters = "\t;,"
 
 var (
-	secretPattern = regexp.MustCompile(`\bS[A-D][A-Z2-7]{50}`)
+	contractPattern = regexp.MustCompile(`^C[A-D][A-Z2-7]{40,}$`)
+	secretPattern   = regexp.MustCompile(`\bS[A-D][A-Z2-7]{50}`)
 	// addressPattern matches an address or a key, also a mistyped or truncated one, but no column title or hash.
 	addressPattern = regexp.MustCompile(`(?i:[GMS][A-D][[:alnum:]]{30,})|[A-Z2-7]{50,}|\bG[A-D][A-Z2-7]{14,}`)
 	// accountPrefixPattern matches text that starts like an account, such as GABC, GA…XYZ, MA7QYN or gabc2defgh.

@@ -1,4 +1,4 @@
-// Package report writes a node's answers for auditors as CSV: statements, balances, holders and ledgers.
+// Package report writes a node's answers for auditors as CSV: statements, balances, holders, past state and ledgers.
 package report
 
 import (
@@ -8,10 +8,7 @@ import (
 	"io"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
-
-	"github.com/stellar/go-stellar-sdk/strkey"
 
 	"ledgersync/internal/platform/spreadsheet"
 	"ledgersync/internal/query/statement"
@@ -108,41 +105,12 @@ func describeOtherPayment(payment *statement.Record) string {
 	return fmt.Sprintf("%s, ledger %d, closed at %s.", text, payment.Ledger, payment.ClosedAt)
 }
 
-// balance is an element of the balances or holders of a reply.
-type balance struct {
-	AccountID    string     `json:"account_id"`
-	AssetType    string     `json:"asset_type"`
-	AssetCode    string     `json:"asset_code"`
-	AssetIssuer  string     `json:"asset_issuer"`
-	PoolID       chain.Hash `json:"liquidity_pool_id"`
-	Balance      string     `json:"balance"`
-	Limit        string     `json:"limit"`
-	IsAuthorized *bool      `json:"is_authorized"`
-}
-
-var balanceColumns = []string{"ledger", "account", "asset", "balance", "limit", "is_authorized"}
-
-// appendCSV appends the row of b. That of the zero balance has only the ledger and the account.
-func (b *balance) appendCSV(text []byte, ledger chain.Sequence, account string) []byte {
-	var asset, isAuthorized string
-	switch {
-	case b.AssetType == "native":
-		asset = "XLM"
-	case b.AssetIssuer != "":
-		asset = b.AssetCode + ":" + b.AssetIssuer
-	case b.AssetType != "":
-		asset = strkey.MustEncode(strkey.VersionByteLiquidityPool, b.PoolID[:])
-	}
-	if b.IsAuthorized != nil {
-		isAuthorized = strconv.FormatBool(*b.IsAuthorized)
-	}
-	return appendRow(text, fmt.Sprint(ledger), account, asset, b.Balance, b.Limit, isAuthorized)
-}
-
-// appendRow escapes every field, since all come from the node. None is a negative number.
+// appendRow escapes every field but a negative integer, since all come from the node.
 func appendRow(text []byte, fields ...string) []byte {
 	for index := range fields {
-		fields[index] = spreadsheet.EscapeText(fields[index])
+		if digits, isNegative := strings.CutPrefix(fields[index], "-"); !isNegative || digits == "" || strings.Trim(digits, "0123456789") != "" {
+			fields[index] = spreadsheet.EscapeText(fields[index])
+		}
 	}
 	return spreadsheet.AppendRow(text, fields...)
 }
@@ -150,74 +118,6 @@ func appendRow(text []byte, fields ...string) []byte {
 // continueWith returns the parameters of the request after one with previous: the given one, and min_ledger.
 func continueWith(previous url.Values, name, value string) url.Values {
 	return url.Values{name: {value}, "min_ledger": previous["min_ledger"]}
-}
-
-// WriteBalances writes the balances of any number of accounts, all at the ledger that
-// the parameters ledger and at select. It returns how many did not exist then.
-func WriteBalances(ctx context.Context, client *nodeclient.Client, accounts []string, parameters url.Values, output io.Writer) (absentCount int, err error) {
-	text := spreadsheet.AppendHeader(nil, balanceColumns...)
-	for sizer := (batchSizer{maxBatchSize, maxBatchSize}); len(accounts) > 0; {
-		var reply struct {
-			Ledger   chain.Sequence `json:"ledger"`
-			Accounts []struct {
-				ID       string    `json:"id"`
-				Balances []balance `json:"balances"`
-			} `json:"accounts"`
-		}
-		var batchSize int
-		sizer.maxSize = min(sizer.maxSize, len(accounts))
-		err := sizer.sendBatch(client, func(client *nodeclient.Client, size int) error {
-			batchSize = size
-			return client.PostJSON(ctx, "/v1/balances?"+parameters.Encode(), map[string]any{"accounts": accounts[:size]}, &reply)
-		})
-		if err != nil {
-			return 0, err
-		} else if len(reply.Accounts) != batchSize {
-			return 0, fmt.Errorf("the node answered for %d accounts, expected %d", len(reply.Accounts), batchSize)
-		}
-		for _, account := range reply.Accounts {
-			if len(account.Balances) == 0 {
-				account.Balances, absentCount = []balance{{}}, absentCount+1
-			}
-			for _, current := range account.Balances {
-				text = current.appendCSV(text, reply.Ledger, account.ID)
-			}
-		}
-		if _, err := output.Write(text); err != nil {
-			return 0, err
-		}
-		text, accounts, parameters = text[:0], accounts[batchSize:], continueWith(parameters, "ledger", fmt.Sprint(reply.Ledger))
-	}
-	return absentCount, nil
-}
-
-// WriteHolders writes every trust line of asset at the ledger that the parameters ledger and at select.
-// It returns the node's notes on what the list omits.
-func WriteHolders(ctx context.Context, client *nodeclient.Client, asset string, parameters url.Values,
-	output io.Writer) (notes []string, err error) {
-	const pageSize = 2000
-	text := spreadsheet.AppendHeader(nil, balanceColumns...)
-	for sizer := (batchSizer{pageSize, pageSize}); ; {
-		var reply struct {
-			Ledger     chain.Sequence `json:"ledger"`
-			Holders    []balance      `json:"holders"`
-			Notes      []string       `json:"notes"`
-			NextCursor *string        `json:"next_cursor"`
-		}
-		err := sizer.sendBatch(client, func(client *nodeclient.Client, size int) error {
-			return client.GetJSON(ctx, fmt.Sprintf("/v1/assets/%s/holders?limit=%d&%s", url.PathEscape(asset), size, parameters.Encode()), &reply)
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, holder := range reply.Holders {
-			text = holder.appendCSV(text, reply.Ledger, holder.AccountID)
-		}
-		if _, err := output.Write(text); err != nil || reply.NextCursor == nil {
-			return reply.Notes, err
-		}
-		text, parameters = text[:0], continueWith(parameters, "cursor", *reply.NextCursor)
-	}
 }
 
 // WriteLedgers writes, for each of times, the last ledger that closed by then.

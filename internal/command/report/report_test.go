@@ -37,7 +37,8 @@ func TestBatchesShrinkUntilTheNodeAnswersInTime(t *testing.T) {
 	}
 	client.RetryTimeout = 0
 	var balances, holders bytes.Buffer
-	if _, err := WriteBalances(t.Context(), client, make([]string, rowCount), url.Values{}, &balances); err != nil || bytes.Count(balances.Bytes(), []byte("\n")) != 1+rowCount {
+	_, err = WriteBalances(t.Context(), client, make([]string, rowCount), false, url.Values{}, &balances)
+	if err != nil || bytes.Count(balances.Bytes(), []byte("\n")) != 1+rowCount {
 		t.Errorf("balances: expected %d rows, actual %q, error %v", rowCount, balances.String(), err)
 	}
 	_, err = WriteHolders(t.Context(), client, "asset", url.Values{}, &holders)

@@ -93,9 +93,7 @@ func (o *operation) describePayments(body *xdr.OperationBody) {
 	case xdr.OperationTypeCreateClaimableBalance:
 		balance := body.CreateClaimableBalanceOp
 		f["asset"], f["amount"] = ledgerview.NewAsset(balance.Asset).FormatCanonical(), formatAmount(balance.Amount)
-		f["claimants"] = describeEach(balance.Claimants, func(claimant *xdr.Claimant) Fields {
-			return Fields{"destination": formatAccountID(claimant.V0.Destination), "predicate": describePredicate(&claimant.V0.Predicate)}
-		})
+		f["claimants"] = describeEach(balance.Claimants, describeClaimant)
 		if result := o.outcome.CreateClaimableBalanceResult; result != nil && result.BalanceId != nil {
 			f["balance_id"] = formatBalanceID(*result.BalanceId)
 		}

@@ -40,8 +40,10 @@ type Row struct {
 	IsMuxed bool
 	// HasNoBalance marks an issuer's movement of its own asset, and the elements of Activity.OtherPayments.
 	HasNoBalance bool
-	// LargeAmount, a signed decimal, replaces an Amount above 63 bits, which an issuer can exchange with a contract.
-	LargeAmount string
+	// LargeAmount and LargeBalance, unless empty, replace Amount and Balance. They are decimals of any size, for what contracts can hold.
+	LargeAmount, LargeBalance string
+	// Token, unless zero, replaces Asset.
+	Token movement.Address
 }
 
 // HasAmount reports whether Amount is valid. An opening or closing balance has none, and a failed payment may have none.
@@ -81,7 +83,9 @@ type Activity struct {
 	OtherPayments []Row
 	// OmitsIssuerRows is true if Scope.HasIssuerRows would add a row.
 	OmitsIssuerRows bool
-	postings        []posting
+	// OmittedTokens has the token of each of the account's movements of a SEP-41 token.
+	OmittedTokens []chain.Hash
+	postings      []posting
 	// initial holds, for each changed asset, the balance before the ledger, or nil where the meta omits it.
 	initial map[ledgerview.Asset]*int64
 }
@@ -111,6 +115,13 @@ func ExtractActivity(scope Scope, ledger chain.Sequence, closeTime int64, transa
 		template := Row{Ledger: ledger, CloseTime: closeTime, Hash: stored.Hash}
 		if template.Memo, err = getOwnMemo(stored.Envelope, scope.Account); err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", ledger, err)
+		}
+		tokenMovements, err := listOwnTokenMovements(movement.NewAccountAddress(scope.Account), stored, networkID)
+		if err != nil {
+			return nil, fmt.Errorf("ledger %d: %w", ledger, err)
+		}
+		for _, current := range tokenMovements {
+			activity.OmittedTokens = append(activity.OmittedTokens, current.Token)
 		}
 		if scope.HasOtherPayments {
 			rows, err := listOtherPayments(scope.Account, transaction, template)

@@ -27,7 +27,12 @@ type Record struct {
 	MuxedID             *string `json:"muxed_id"`
 	// MemoBytes is set for a memo that is not UTF-8, which a JSON string cannot hold.
 	MemoBytes []byte `json:"memo_bytes,omitempty"`
+	// Source is SourceEvents for a token, and empty for a balance in the state.
+	Source string `json:"source,omitempty"`
 }
+
+// SourceEvents labels a balance that is a sum of a contract's events.
+const SourceEvents = "events"
 
 // columns names the fields of formatFields. The account comes first, so that a
 // reader which does not know the byte order mark misnames none of the others.
@@ -72,15 +77,18 @@ func (f *Formatter) formatFields(row *Row) [len(columns)]string {
 		asset = row.Asset.String()
 		f.assets[row.Asset] = asset
 	}
-	var operationIndex, balance string
-	amount := row.LargeAmount
+	if row.Token.IsContract() {
+		asset = row.Token.String()
+	}
+	var operationIndex string
+	amount, balance := row.LargeAmount, row.LargeBalance
 	if row.OperationIndex >= 0 {
 		operationIndex = strconv.Itoa(row.OperationIndex)
 	}
-	if row.HasAmount() {
+	if amount == "" && row.HasAmount() {
 		amount = movement.FormatAmount(row.Amount)
 	}
-	if !row.HasNoBalance {
+	if balance == "" && !row.HasNoBalance {
 		balance = movement.FormatAmount(row.Balance)
 	}
 	return [...]string{
@@ -105,6 +113,9 @@ func (f *Formatter) FormatRecord(row *Row) Record {
 	}
 	if row.OperationIndex >= 0 {
 		record.OperationIndex = new(row.OperationIndex)
+	}
+	if row.Token.IsContract() {
+		record.Source = SourceEvents
 	}
 	if !utf8.ValidString(row.Memo) {
 		record.MemoBytes = []byte(row.Memo)

@@ -139,8 +139,11 @@ func (r *Reconciler) CheckClosing(closing []Row) error {
 
 func (r *Reconciler) checkBalance(asset ledgerview.Asset, expected int64, ledger chain.Sequence) error {
 	if actual := r.balances[asset]; actual != expected && !r.isIgnored(asset) {
-		return fmt.Errorf("%w: the balance of %q after ledger %d is %s, but the rows give %s",
-			ErrUnbalanced, asset, ledger, movement.FormatAmount(expected), movement.FormatAmount(actual))
+		return newUnbalancedError(asset, ledger, movement.FormatAmount(expected), movement.FormatAmount(actual))
 	}
 	return nil
+}
+
+func newUnbalancedError(asset ledgerview.Asset, ledger chain.Sequence, expected, actual string) error {
+	return fmt.Errorf("%w: the balance of %q after ledger %d is %s, but the rows give %s", ErrUnbalanced, asset, ledger, expected, actual)
 }

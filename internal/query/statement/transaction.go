@@ -30,15 +30,48 @@ func ListMovements(rows []Row, hash chain.Hash) []Movement {
 	return movements
 }
 
-// IsInHistory reports whether transaction belongs to the history of account: it names
-// the account, changes one of its balances, or has rows in its statement that cancel.
-func IsInHistory(account [32]byte, transaction *ledgerview.Transaction, networkID chain.Hash) (bool, error) {
+// ListTokenMovements is ListMovements for the SEP-41 tokens of holder in one transaction. It is nil if there are none.
+func ListTokenMovements(holder movement.Address, transaction *ledgerview.Transaction, networkID chain.Hash) ([]Movement, error) {
+	tokenMovements, err := listOwnTokenMovements(holder, transaction, networkID)
+	if len(tokenMovements) == 0 {
+		return nil, err
+	}
+	var postings []contractPosting
+	for index := range tokenMovements {
+		postings = appendTokenSides(postings, holder, Row{}, &tokenMovements[index])
+	}
+	rows := make([]Row, len(postings))
+	for index, current := range postings {
+		rows[index] = current.Row
+		rows[index].LargeAmount = current.amount.String()
+	}
+	return ListMovements(rows, chain.Hash{}), nil
+}
+
+// ListMovementRows returns the rows of a without their balances, and so without adjustments.
+func (a *ContractActivity) ListMovementRows() (rows []Row) {
+	for _, current := range a.postings {
+		if current.Type != TypeAdjustment {
+			current.LargeAmount = movement.FormatLargeAmount(current.amount)
+			rows = append(rows, current.Row)
+		}
+	}
+	return rows
+}
+
+// IsInHistory reports whether transaction belongs to the history of an account or a contract. That of an account
+// names it, changes one of its balances, or has rows in one of its statements.
+func IsInHistory(holder movement.Address, transaction *ledgerview.Transaction, networkID chain.Hash) (bool, error) {
+	account := holder.Key
 	if !transaction.MayAffectAccount(account) {
 		return false, nil
+	}
+	if holder.IsContract() {
+		return transaction.AffectsContract(holder.Key)
 	}
 	if isAffected, err := transaction.AffectsAccount(account); isAffected || err != nil || transaction.Meta == nil {
 		return isAffected, err
 	}
 	activity, err := ExtractActivity(Scope{Account: account}, 0, 0, []ledgerview.Transaction{*transaction}, networkID)
-	return err == nil && len(activity.postings) > 0, err
+	return err == nil && len(activity.postings)+len(activity.OmittedTokens) > 0, err
 }

@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/chain"
 )
 
 // Account is an account's Ed25519 key, with the ID of a muxed address.
@@ -99,6 +101,40 @@ func (t *Transaction) AffectsAccount(account [32]byte) (bool, error) {
 	err = t.VisitMeta(MetaVisitor{VisitChange: func(change *Change) {
 		owner, _ := GetOwner(change.Key)
 		isAffected = isAffected || (owner == account && change.ChangesBalance())
+	}})
+	return isAffected, err
+}
+
+// IndexedTopicCount is the number of leading topics by which an event can be found.
+const IndexedTopicCount = 4
+
+// AffectsContract reports whether t invokes a contract directly, changes its data, or has an event with it among the indexed topics.
+func (t *Transaction) AffectsContract(contractID chain.Hash) (isAffected bool, _ error) {
+	matches := func(address xdr.ScAddressView) bool {
+		return address.MustType() == xdr.ScAddressTypeScAddressTypeContract && bytes.Equal(address.MustContractId().MustRaw(), contractID[:])
+	}
+	err := VisitEnvelope(t.Envelope, EnvelopeVisitor{VisitAccount: func(Account) {},
+		VisitOperation: func(_ [32]byte, body xdr.OperationBodyView) {
+			if body.MustType() != xdr.OperationTypeInvokeHostFunction {
+				return
+			}
+			function := body.MustInvokeHostFunctionOp().MustHostFunction()
+			isInvocation := function.MustType() == xdr.HostFunctionTypeHostFunctionTypeInvokeContract
+			isAffected = isAffected || (isInvocation && matches(function.MustInvokeContract().MustContractAddress()))
+		}})
+	if isAffected || err != nil {
+		return isAffected, err
+	}
+	err = t.VisitMeta(MetaVisitor{VisitChange: func(change *Change) {
+		owner, isContractData := GetDataContract(change.Key)
+		isAffected = isAffected || (isContractData && owner == contractID)
+	}, VisitEvent: func(_ int, event xdr.ContractEventView) {
+		topicCount := 0
+		for topic := range event.MustBody().MustV0().MustTopics().MustIter() {
+			if topicCount++; topicCount <= IndexedTopicCount && topic.MustType() == xdr.ScValTypeScvAddress {
+				isAffected = isAffected || matches(topic.MustAddress())
+			}
+		}
 	}})
 	return isAffected, err
 }

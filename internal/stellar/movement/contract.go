@@ -12,8 +12,12 @@ import (
 )
 
 func (t *Transaction) decodeContractEvents() ([]xdr.ContractEvent, error) {
-	events := make([]xdr.ContractEvent, len(t.contractEvents))
-	for index, encoded := range t.contractEvents {
+	return decodeEvents(t.contractEvents)
+}
+
+func decodeEvents(views []xdr.ContractEventView) ([]xdr.ContractEvent, error) {
+	events := make([]xdr.ContractEvent, len(views))
+	for index, encoded := range views {
 		if err := events[index].UnmarshalBinary(encoded); err != nil {
 			return nil, fmt.Errorf("decode contract event %d: %w", index, err)
 		}
@@ -56,13 +60,33 @@ func (t *Transaction) unifyAssetEvent(event *xdr.ContractEvent) {
 	case EventMint, EventClawback, eventSetAuthorized:
 		body.Topics = slices.Delete(body.Topics, 1, 2)
 	case EventTransfer:
-		switch classifyTransfer(asset, newContractAddress(first.Address), newContractAddress(second.Address)) {
+		switch classifyTransfer(asset, newEventAddress(first.Address), newEventAddress(second.Address)) {
 		case EventMint:
 			body.Topics = []xdr.ScVal{newSymbol(EventMint), second, body.Topics[3]}
 		case EventBurn:
 			body.Topics = []xdr.ScVal{newSymbol(EventBurn), first, body.Topics[3]}
 		}
 	}
+}
+
+// GetField returns the value of the symbol name in a map, or the zero ScVal.
+func GetField(structure xdr.ScVal, name xdr.ScSymbol) xdr.ScVal {
+	if entries, _ := structure.GetMap(); entries != nil {
+		for _, entry := range *entries {
+			if key, _ := entry.Key.GetSym(); key == name {
+				return entry.Val
+			}
+		}
+	}
+	return xdr.ScVal{}
+}
+
+// parseEventData reads the data of a transfer, mint, burn or clawback: an amount, or a map with one. Either result may be nil.
+func parseEventData(data xdr.ScVal) (amount *xdr.Int128Parts, muxedID *xdr.Uint64) {
+	if data.I128 != nil {
+		return data.I128, nil
+	}
+	return GetField(data, "amount").I128, GetField(data, "to_muxed_id").U64
 }
 
 // addContractMovement reads an event of an asset contract. Before protocol 23, a
@@ -72,27 +96,19 @@ func (c *operationContext) addContractMovement(event *xdr.ContractEvent) {
 	if !isAssetEvent {
 		return
 	}
-	topics, data := event.Body.V0.Topics, event.Body.V0.Data
-	holder, issuer := newContractAddress(topics[len(topics)-2].Address), Address{}
+	topics := event.Body.V0.Topics
+	exactAmount, muxedID := parseEventData(event.Body.V0.Data)
+	holder, issuer := newEventAddress(topics[len(topics)-2].Address).setMuxedID(muxedID), Address{}
 	if asset.IsIssued() {
 		issuer = NewAccountAddress(asset.GetKey())
 	}
-	if entries, isMap := data.GetMap(); isMap && entries != nil {
-		for _, entry := range *entries {
-			if name, _ := entry.Key.GetSym(); name == "amount" {
-				data = entry.Val
-			} else if name == "to_muxed_id" && entry.Val.U64 != nil {
-				holder.MuxedID, holder.IsMuxed = uint64(*entry.Val.U64), true
-			}
-		}
-	}
-	if data.I128 == nil {
+	if exactAmount == nil {
 		return
 	}
 	var added *Movement
-	switch amount := xdr.Int64(data.I128.Lo); *topics[0].Sym {
+	switch amount := xdr.Int64(exactAmount.Lo); *topics[0].Sym {
 	case EventTransfer:
-		added = c.addTransfer(TypeContractTransfer, asset, newContractAddress(topics[1].Address), holder, amount)
+		added = c.addTransfer(TypeContractTransfer, asset, newEventAddress(topics[1].Address), holder, amount)
 	case EventMint:
 		added = c.addTransfer(TypeContractMint, asset, issuer, holder, amount)
 	case EventBurn:
@@ -103,7 +119,7 @@ func (c *operationContext) addContractMovement(event *xdr.ContractEvent) {
 	default:
 		return
 	}
-	if data.I128.Hi != 0 || data.I128.Lo > math.MaxInt64 {
-		added.Amount, added.LargeAmount = 0, data.I128
+	if exactAmount.Hi != 0 || exactAmount.Lo > math.MaxInt64 {
+		added.Amount, added.LargeAmount = 0, exactAmount
 	}
 }

@@ -50,7 +50,8 @@ func (c *operationContext) addMovements(body *xdr.OperationBody, result *xdr.Ope
 		}
 	case xdr.OperationTypeCreateClaimableBalance:
 		if operation, id := body.CreateClaimableBalanceOp, result.CreateClaimableBalanceResult.BalanceId; id != nil {
-			c.addTransfer(TypeCreateClaimableBalance, ledgerview.NewAsset(operation.Asset), c.source, newClaimableBalanceAddress(*id.V0), operation.Amount)
+			c.addTransfer(TypeCreateClaimableBalance, ledgerview.NewAsset(operation.Asset), c.source, NewClaimableBalanceAddress(*id.V0),
+				operation.Amount)
 		}
 	case xdr.OperationTypeClaimClaimableBalance:
 		err = c.addClaim(TypeClaimClaimableBalance)
@@ -120,7 +121,7 @@ func (c *operationContext) addPathPayment(cause Type, sentAsset xdr.Asset, sentA
 func GetSeller(trade *xdr.ClaimAtom) Address {
 	switch {
 	case trade.LiquidityPool != nil:
-		return newPoolAddress(trade.LiquidityPool.LiquidityPoolId)
+		return NewPoolAddress(trade.LiquidityPool.LiquidityPoolId)
 	case trade.V0 != nil:
 		return NewAccountAddress(trade.V0.SellerEd25519)
 	default:
@@ -157,7 +158,8 @@ func (c *operationContext) addClaim(cause Type) error {
 			return fmt.Errorf("decode the removed claimable balance: %w", err)
 		}
 		balance := entry.Data.ClaimableBalance
-		added := c.addTransfer(cause, ledgerview.NewAsset(balance.Asset), newClaimableBalanceAddress(*balance.BalanceId.V0), c.source, balance.Amount)
+		added := c.addTransfer(cause, ledgerview.NewAsset(balance.Asset), NewClaimableBalanceAddress(*balance.BalanceId.V0), c.source,
+			balance.Amount)
 		if cause == TypeClawbackClaimableBalance {
 			added.Event = EventClawback
 		}
@@ -182,7 +184,7 @@ func (c *operationContext) addPoolMovements(cause Type, holder Address) error {
 			}
 			after = *entry.Data.LiquidityPool.Body.ConstantProduct
 		}
-		pool, paidOut := newPoolAddress(id), [2]xdr.Int64{before.ReserveA - after.ReserveA, before.ReserveB - after.ReserveB}
+		pool, paidOut := NewPoolAddress(id), [2]xdr.Int64{before.ReserveA - after.ReserveA, before.ReserveB - after.ReserveB}
 		for side, decodedAsset := range [2]xdr.Asset{before.Params.AssetA, before.Params.AssetB} {
 			switch asset := ledgerview.NewAsset(decodedAsset); {
 			case cause == TypePoolDeposit:
@@ -208,5 +210,5 @@ func (c *operationContext) computeRevocationAddress(poolID xdr.PoolId, asset xdr
 		SourceAccount: c.Envelope.SourceAccount().ToAccountId(), SeqNum: xdr.SequenceNumber(c.Envelope.SeqNum()),
 		OpNum: xdr.Uint32(c.index), LiquidityPoolId: poolID, Asset: asset,
 	}}.MarshalBinary() // every field was decoded from XDR
-	return newClaimableBalanceAddress(sha256.Sum256(preimage))
+	return NewClaimableBalanceAddress(sha256.Sum256(preimage))
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // maxIndexedTopics is the number of leading topics that a getEvents filter can name.
-const maxIndexedTopics = 4
+const maxIndexedTopics = ledgerview.IndexedTopicCount
 
 var (
 	clawbackTopicKey      = NewSymbolTopicKey("clawback")

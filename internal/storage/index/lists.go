@@ -146,25 +146,10 @@ func visitLists(change *ledgerview.Change, visit func(change *ledgerview.Change,
 		change.VisitAssets(func(asset []byte) { visit(change, listAssetClaimable, asset) })
 	case entryType == xdr.LedgerEntryTypeLiquidityPool:
 		change.VisitAssets(func(asset []byte) { visit(change, listAssetPools, asset) })
-	case isContractBalanceKey(change.Key) && entry.MustData().MustContractData().MustVal().MustType() == xdr.ScValTypeScvMap:
+	case ledgerview.IsContractBalanceKey(change.Key) && entry.MustData().MustContractData().MustVal().MustType() == xdr.ScValTypeScvMap:
 		visit(change, listAssetContractBalances, change.Key[ownerOffset:ownerEnd])
-		visit(change, listContractBalances, change.Key[ownerEnd+len(balanceKeyInfix):][:32])
+		visit(change, listContractBalances, ledgerview.GetBalanceHolder(change.Key)[:])
 	}
-}
-
-// The LedgerKey of a contract's balance is balanceKeyPrefix, the asset's contract, balanceKeyInfix, the holder and balanceKeySuffix.
-const (
-	balanceKeyPrefix = "\x00\x00\x00\x06" + "\x00\x00\x00\x01"              // contract data of a contract
-	balanceKeyInfix  = "\x00\x00\x00\x10\x00\x00\x00\x01\x00\x00\x00\x02" + // a vector of two values:
-		"\x00\x00\x00\x0f\x00\x00\x00\x07Balance\x00" + // a symbol
-		"\x00\x00\x00\x12\x00\x00\x00\x01" // and the address of a contract
-	balanceKeySuffix = "\x00\x00\x00\x01" // persistent
-)
-
-func isContractBalanceKey(key []byte) bool {
-	return len(key) == len(balanceKeyPrefix+balanceKeyInfix+balanceKeySuffix)+2*32 &&
-		bytes.HasPrefix(key, []byte(balanceKeyPrefix)) && bytes.HasSuffix(key, []byte(balanceKeySuffix)) &&
-		bytes.HasPrefix(key[len(balanceKeyPrefix)+32:], []byte(balanceKeyInfix))
 }
 
 func (b *Builder) addMember(change *ledgerview.Change, kind listKind, owner []byte) {

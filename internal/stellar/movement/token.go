@@ -1,0 +1,82 @@
+package movement
+
+import (
+	"fmt"
+	"math/big"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+)
+
+// The causes of the movements of a SEP-41 token, whose contract is not an asset's.
+const (
+	TypeTokenTransfer Type = "token_transfer"
+	TypeTokenMint     Type = "token_mint"
+	TypeTokenBurn     Type = "token_burn"
+	TypeTokenClawback Type = "token_clawback"
+)
+
+// TokenMovement is what one event of a SEP-41 token states. Nothing proves that the contract has done it.
+type TokenMovement struct {
+	Type     Type
+	Token    chain.Hash // the ID of its contract
+	From, To Address    // a mint has no From, and a burn or a clawback no To
+	Amount   *big.Int   // in the token's smallest unit
+}
+
+// ListTokenMovements returns the movements of SEP-41 tokens in the events of a transaction, which may have no meta.
+func ListTokenMovements(stored *ledgerview.Transaction, networkID chain.Hash) (movements []TokenMovement, err error) {
+	if !stored.IsContractTransaction {
+		return nil, nil
+	}
+	var encoded []xdr.ContractEventView
+	err = stored.VisitMeta(ledgerview.MetaVisitor{VisitEvent: func(_ int, event xdr.ContractEventView) { encoded = append(encoded, event) }})
+	if err != nil {
+		return nil, fmt.Errorf("transaction %s: %w", stored.Hash, err)
+	}
+	events, err := decodeEvents(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("transaction %s: %w", stored.Hash, err)
+	}
+	for index := range events {
+		if current, isMovement := parseTokenEvent(&events[index], networkID); isMovement {
+			movements = append(movements, current)
+		}
+	}
+	return movements, nil
+}
+
+// parseTokenEvent accepts both versions of SEP-41. In the first, a mint and a clawback name the administrator before the holder.
+func parseTokenEvent(event *xdr.ContractEvent, networkID chain.Hash) (_ TokenMovement, isMovement bool) {
+	topics := event.Body.V0.Topics
+	if event.ContractId == nil || len(topics) < 2 || topics[0].Sym == nil {
+		return TokenMovement{}, false
+	}
+	first, second := newEventAddress(topics[1].Address), Address{}
+	if len(topics) > 2 {
+		second = newEventAddress(topics[2].Address)
+	}
+	holder := second
+	if second.Kind == 0 {
+		holder = first
+	}
+	amount, muxedID := parseEventData(event.Body.V0.Data)
+	if _, isAssetEvent := getEventAsset(event, networkID); isAssetEvent || amount == nil || first.Kind == 0 {
+		return TokenMovement{}, false
+	}
+	parsed := TokenMovement{Token: chain.Hash(*event.ContractId), Amount: ConvertInt128(*amount)}
+	switch *topics[0].Sym {
+	case EventTransfer:
+		parsed.Type, parsed.From, parsed.To = TypeTokenTransfer, first, second.setMuxedID(muxedID)
+		return parsed, second.Kind != 0
+	case EventMint:
+		parsed.Type, parsed.To = TypeTokenMint, holder.setMuxedID(muxedID)
+	case EventBurn:
+		parsed.Type, parsed.From = TypeTokenBurn, first
+	case EventClawback:
+		parsed.Type, parsed.From = TypeTokenClawback, holder
+	}
+	return parsed, parsed.Type != ""
+}
