@@ -79,6 +79,7 @@ func generateChain(command *cobra.Command, options simGenerateOptions, parameter
 	if err := checkPeerURLs(options.peerURLs); err != nil {
 		return nil, newUsageError("--peer: %w", err)
 	}
+	generator.ConfigureHeap(&parameters)
 	reporter := progress.Start(command.ErrOrStderr(), "generate", "ledgers")
 	defer reporter.Finish()
 	report := generator.ForwardProgress(reporter)

@@ -59,6 +59,8 @@ type Access struct {
 	ExtendBelow, ExtendTo uint32
 }
 
+func (a *Access) changesEntry() bool { return a.Action != ActionRead && a.Action != ActionKeep }
+
 // EncodeTTLKey returns the xdr(LedgerKey) of the TTL of the contract data or code with the given xdr(LedgerKey).
 func EncodeTTLKey(key []byte) []byte {
 	hash := sha256.Sum256(key)

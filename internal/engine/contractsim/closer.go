@@ -45,7 +45,11 @@ type Options struct {
 	CacheBytes int64
 	// Archival is the setting that the upgrade to ProtocolContracts creates.
 	Archival xdr.StateArchivalSettings
+	// LastLedger is that of replay.Options.
+	LastLedger chain.Sequence
 }
+
+func (o *Options) getHorizon() chain.Sequence { return cmp.Or(o.LastLedger, math.MaxUint32) }
 
 // Proposal is the content of a new ledger. Its signatures are not verified.
 type Proposal struct {
@@ -55,6 +59,8 @@ type Proposal struct {
 	Transactions []*replay.Transaction
 	// Calls have distinct sources. Neither those nor their fee sources pay the fee of one of Transactions.
 	Calls Stages
+	// Preload, if set, is from a Preloader of the Closer. It never affects a result.
+	Preload *state.Preload
 }
 
 // Closer closes consecutive ledgers. It is not safe for concurrent use, and after an error only Close may follow.
@@ -69,6 +75,7 @@ type Closer struct {
 
 	applier    *apply.Applier
 	sorter     apply.Sorter
+	warmer     state.Warmer
 	hotChanges []bucketlist.Change
 	scratch    []byte
 	// callBytes is the size of the encoded calls of the last ledger.
@@ -82,7 +89,7 @@ func New(options Options, last *chain.Ledger, live *bucketlist.List) (*Closer, e
 		live.Close()
 		return nil, fmt.Errorf("decode the header of ledger %d: %w", last.Sequence, err)
 	}
-	live.SetHorizon(math.MaxUint32)
+	live.SetHorizon(options.getHorizon())
 	return &Closer{
 		options: options, header: record.Header, lastHash: last.Hash, live: live,
 		state: state.New(live, options.CacheBytes), applier: apply.NewApplier(true),
@@ -117,7 +124,7 @@ func Open(ctx context.Context, options Options, source engine.Source, start *cha
 func (c *Closer) openHotArchive(ctx context.Context, levels archive.Levels, source bucketlist.BucketSource) (err error) {
 	c.hotArchive, err = bucketlist.RestoreHotArchive(ctx, c.options.Buckets, c.live.Ledger(), levels, source)
 	if err == nil {
-		c.hotArchive.SetHorizon(math.MaxUint32)
+		c.hotArchive.SetHorizon(c.options.getHorizon())
 	}
 	return err
 }
@@ -158,6 +165,7 @@ func (c *Closer) closeLedger(ctx context.Context, proposal Proposal) (chain.Ledg
 	ledger := chain.Ledger{Sequence: chain.Sequence(c.header.LedgerSeq), PreviousHash: c.lastHash}
 	meta := &Meta{version: c.getVersion()}
 	var setHash chain.Hash
+	c.state.InsertPreload(proposal.Preload)
 	ledger.Transactions, meta.set, setHash = c.encodeSet(&proposal)
 	c.header.ScpValue = xdr.StellarValue{TxSetHash: xdr.Hash(setHash), CloseTime: xdr.TimePoint(proposal.CloseTime)}
 	c.hotChanges = c.hotChanges[:0]
@@ -200,7 +208,8 @@ func (c *Closer) applyTransactions(proposal *Proposal, setHash *chain.Hash, meta
 		InflationSequence: uint32(header.InflationSeq), IDPool: uint64(header.IdPool),
 	}
 	// stellar-core charges the classic fees first. The order has no effect, because the payers differ.
-	phase, err := c.chargeCalls(proposal.Calls.sortForApply(setHash))
+	calls := proposal.Calls.sortForApply(setHash)
+	phase, err := c.chargeCalls(calls)
 	if err != nil {
 		return nil, err
 	}
@@ -210,6 +219,7 @@ func (c *Closer) applyTransactions(proposal *Proposal, setHash *chain.Hash, meta
 		BaseFee: uint32(header.BaseFee), BaseReserve: uint32(header.BaseReserve),
 	}, int64(header.BaseFee), proposal.Transactions)
 	if err == nil {
+		c.warmCalls(calls)
 		err = phase.applyCalls()
 	}
 	if err != nil {

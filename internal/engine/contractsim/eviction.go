@@ -91,28 +91,45 @@ func (p *evictionPass) scanBucket(start scanPosition, minBytes int64) (endOffset
 	if endOffset, err = p.live.SkipRecords(start.BucketID, start.offset, minBytes); err != nil {
 		return 0, err
 	}
+	// The first pass reads all TTLs together, so that their cache misses overlap.
+	var ttlKeys [][]byte
+	err = p.live.VisitRange(start.BucketID, start.offset, endOffset, func(entry []byte, _ int64) {
+		ttlKey := p.findTTLKey(entry)
+		if ttlKeys = append(ttlKeys, ttlKey); ttlKey != nil {
+			p.warmer.AddKey(ttlKey)
+		}
+	})
+	if p.warmer.Warm(p.state); err != nil {
+		return 0, err
+	}
 	return endOffset, p.live.VisitRange(start.BucketID, start.offset, endOffset, func(entry []byte, nextOffset int64) {
-		p.visitRecord(entry, scanPosition{start.BucketID, nextOffset})
+		if ttlKeys[0] != nil && !p.isFull() {
+			p.evictIfExpired(entry, ttlKeys[0], scanPosition{start.BucketID, nextOffset})
+		}
+		ttlKeys = ttlKeys[1:]
 	})
 }
 
-// visitRecord evicts the entry of a scanned xdr(LedgerEntry) if it has expired.
-func (p *evictionPass) visitRecord(record []byte, after scanPosition) {
-	kind := getKeyType(record[4:])
-	if kind != xdr.LedgerEntryTypeContractData && kind != xdr.LedgerEntryTypeContractCode || p.isFull() {
-		return
+// findTTLKey returns the key of the TTL of a scanned xdr(LedgerEntry), or nil if the protocol evicts no such entry.
+func (p *evictionPass) findTTLKey(record []byte) []byte {
+	if kind := getKeyType(record[4:]); kind != xdr.LedgerEntryTypeContractData && kind != xdr.LedgerEntryTypeContractCode {
+		return nil
 	}
 	p.key, _ = bucketlist.AppendKey(p.key[:0], record) // The key of a bucket record parses.
-	isPersistent := !isTemporary(p.key)
-	if isPersistent && p.getVersion() < ProtocolHotArchive {
-		return
+	if !isTemporary(p.key) && p.getVersion() < ProtocolHotArchive {
+		return nil
 	}
-	ttlKey := EncodeTTLKey(p.key)
+	return EncodeTTLKey(p.key)
+}
+
+// evictIfExpired evicts the entry of a scanned xdr(LedgerEntry) if the TTL with ttlKey has expired.
+func (p *evictionPass) evictIfExpired(record, ttlKey []byte, after scanPosition) {
 	if liveUntil := p.readLiveUntil(ttlKey); liveUntil == 0 || liveUntil >= p.getSequence() {
 		return
 	}
+	p.key, _ = bucketlist.AppendKey(p.key[:0], record) // findTTLKey has parsed it.
 	entry := p.state.Load(p.key)
-	if isPersistent {
+	if !isTemporary(p.key) {
 		newest := entry.AppendValue(nil)
 		// At protocol 23 stellar-core archived the scanned record even if it was outdated. Leaving
 		// such an entry to a later scan keeps every balance right, so the upgrade to protocol 24 repairs nothing.

@@ -9,6 +9,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/platform/cpucache"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -163,6 +164,7 @@ func listEnvelopes(calls []*Call) [][]byte {
 	envelopes := make([][]byte, len(calls))
 	for index, call := range calls {
 		envelopes[index] = call.Envelope
+		cpucache.LoadStruct(call) // Another core has written it.
 	}
 	return envelopes
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -11,6 +12,8 @@ import (
 	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/signature"
+	"ledgersync/internal/engine/replay/state"
+	"ledgersync/internal/platform/cpucache"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -31,10 +34,19 @@ func ParseTransaction(networkID chain.Hash, envelope []byte) (*Transaction, erro
 	return tx, nil
 }
 
-// AppendSortedEnvelopes sorts transactions into the order of a set, and appends their envelopes.
-func AppendSortedEnvelopes(envelopes [][]byte, transactions []*Transaction) [][]byte {
+// SortForSet sorts transactions into the order of a set. Transactions in that order cost a closer less.
+func SortForSet(transactions []*Transaction) {
 	slices.SortFunc(transactions, func(a, b *Transaction) int { return bytes.Compare(a.FullHash[:], b.FullHash[:]) })
+}
+
+// AppendSortedEnvelopes calls SortForSet, and appends the envelopes of transactions.
+func AppendSortedEnvelopes(envelopes [][]byte, transactions []*Transaction) [][]byte {
+	for _, tx := range transactions { // Another core has parsed them.
+		cpucache.LoadStruct(tx)
+	}
+	SortForSet(transactions)
 	for _, tx := range transactions {
+		cpucache.LoadBytes(tx.Envelope)
 		envelopes = append(envelopes, tx.Envelope)
 	}
 	return envelopes
@@ -45,6 +57,8 @@ type Proposal struct {
 	Transactions []*Transaction // in any order
 	CloseTime    uint64         // Unix seconds
 	Upgrades     [][]byte       // each an xdr(LedgerUpgrade)
+	// Preload, if set, is from a Preloader of the Producer. It never affects a result.
+	Preload *state.Preload
 }
 
 // Producer closes ledgers that have no header yet. It does not check that
@@ -78,7 +92,7 @@ func OpenProducer(ctx context.Context, options Options, source engine.Source, st
 }
 
 func newProducer(c *closer) *Producer {
-	c.list.SetHorizon(math.MaxUint32)
+	c.list.SetHorizon(cmp.Or(c.options.LastLedger, math.MaxUint32))
 	if c.options.TrustSignatures {
 		return &Producer{closer: c, verifier: signature.Trusted{}}
 	}
@@ -94,6 +108,7 @@ func (p *Producer) CloseLedger(ctx context.Context, proposal Proposal) (chain.Le
 	if len(proposal.Upgrades) > maxUpgrades {
 		return chain.Ledger{}, nil, fmt.Errorf("proposal has %d upgrades, expected at most %d", len(proposal.Upgrades), maxUpgrades)
 	}
+	p.closer.state.InsertPreload(proposal.Preload)
 	p.transactions, p.envelopes = append(p.transactions[:0], proposal.Transactions...), p.envelopes[:0]
 	p.envelopes = AppendSortedEnvelopes(p.envelopes, p.transactions)
 	record, setHash := archive.EncodeSortedLegacyRecord(p.closer.previous.sequence+1, p.closer.lastHash, p.envelopes)
@@ -116,6 +131,9 @@ func (p *Producer) EnableMeta() {
 		c.applier = apply.NewApplier(true)
 	}
 }
+
+// NewPreloader returns a Preloader for the ledgers after the last closed one, which the caller must close.
+func (p *Producer) NewPreloader() *Preloader { return NewPreloader(p.closer.state, p.closer.list) }
 
 // CloneList returns the bucket list after the last closed ledger, which the caller must close.
 func (p *Producer) CloneList() *bucketlist.List { return p.closer.list.Clone() }

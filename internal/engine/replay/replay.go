@@ -43,6 +43,8 @@ type Options struct {
 	TrustSignatures bool
 	// SkipMeta leaves Ledger.Meta nil, for a caller that needs only the archive.
 	SkipMeta bool
+	// LastLedger, if not 0, is the last that a Producer will close. It starts no merge that a later ledger commits.
+	LastLedger chain.Sequence
 }
 
 func (o *Options) getCacheBytes() int64 { return cmp.Or(o.CacheBytes, defaultCacheBytes) }

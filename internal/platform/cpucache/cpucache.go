@@ -3,7 +3,10 @@
 // See journal/transaction-cost.md.
 package cpucache
 
-import "runtime"
+import (
+	"runtime"
+	"unsafe"
+)
 
 const lineBytes = 64
 
@@ -19,3 +22,11 @@ func LoadBytes(data []byte) {
 		LoadValue(&data[len(data)-1])
 	}
 }
+
+// LoadSlice reads each cache line of elements.
+func LoadSlice[Element any](elements []Element) {
+	LoadBytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), uintptr(len(elements))*unsafe.Sizeof(*new(Element))))
+}
+
+// LoadStruct reads each cache line of value.
+func LoadStruct[Value any](value *Value) { LoadSlice(unsafe.Slice(value, 1)) }

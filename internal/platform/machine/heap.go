@@ -50,3 +50,10 @@ func PrepareHeap(sizeBytes int64) {
 	group.Wait()
 	runtime.GC() // frees block, whose pages stay resident
 }
+
+// AdviseHugeHeap asks for huge pages in the next sizeBytes by which the heap grows, up to an eighth of the memory.
+// It suits a process that reads a large heap at random for a long time. See journal/sharded-generation.md.
+func AdviseHugeHeap(sizeBytes int64) {
+	adviseHugePages(allocateBallast(min(sizeBytes, GetMemoryBytes()/preparedHeapDivisor)))
+	runtime.GC() // frees the ballast, whose addresses keep the advice
+}

@@ -31,11 +31,11 @@ func (c *ledgerCloser) open(ctx context.Context, options StreamOptions) (genesis
 	c.firstLakeLedger = GetFirstLakeLedger(&options.Chain)
 	c.options = contractsim.Options{
 		Passphrase: GetPassphrase(options.Chain), Buckets: options.Buckets, Archival: getArchivalSettings(&options.Chain),
-		CacheBytes: min(64<<20+cacheBytesPerAccount*int64(options.Chain.Accounts), maxCacheBytes),
+		CacheBytes: min(64<<20+cacheBytesPerAccount*int64(options.Chain.Accounts), maxCacheBytes), LastLedger: options.lastLedger,
 	}
 	classicOptions := replay.Options{
 		Passphrase: c.options.Passphrase, Buckets: options.Buckets, CacheBytes: c.options.CacheBytes,
-		TrustSignatures: true, SkipMeta: !options.HasMeta,
+		TrustSignatures: true, SkipMeta: !options.HasMeta, LastLedger: options.lastLedger,
 	}
 	if options.Start == 0 {
 		c.classic, c.last, err = replay.NewProducer(classicOptions)
@@ -55,7 +55,13 @@ func (c *ledgerCloser) open(ctx context.Context, options StreamOptions) (genesis
 	return nil, nil
 }
 
-func (c *ledgerCloser) getOfferSource() offerSource {
+// stateSource is the part of both closers that reads the state between ledgers.
+type stateSource interface {
+	offerSource
+	NewPreloader() *replay.Preloader
+}
+
+func (c *ledgerCloser) getStateSource() stateSource {
 	if c.classic != nil {
 		return c.classic
 	}
@@ -73,6 +79,7 @@ func (c *ledgerCloser) closeLedger(ctx context.Context, signed *signedLedger) (c
 	if c.classic == nil {
 		closed.Ledger, closed.contractMeta, closed.Snapshot, err = c.contracts.CloseLedger(ctx, contractsim.Proposal{
 			CloseTime: signed.proposal.CloseTime, Version: signed.protocol, Transactions: signed.proposal.Transactions, Calls: signed.calls,
+			Preload: signed.proposal.Preload,
 		})
 	} else {
 		if c.last.Sequence+1 >= c.firstLakeLedger {

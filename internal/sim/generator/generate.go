@@ -25,7 +25,6 @@ import (
 
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
-	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/storage/vfs"
@@ -34,9 +33,6 @@ import (
 // ErrDirectoryNotEmpty reports an output directory that holds something other
 // than the requested chain.
 var ErrDirectoryNotEmpty = errors.New("output directory is not empty")
-
-// maxMemoryBucketBytes bounds the memory of the buckets to about five times as much. Larger ones are files.
-const maxMemoryBucketBytes = 256 << 20
 
 // ledgerWork is the cost of closing an empty ledger, in transactions.
 const ledgerWork = 1.5
@@ -91,9 +87,7 @@ func closeChain(ctx context.Context, options StreamOptions, stateDirectory strin
 	progress func(Progress)) (*chainSummary, error) {
 	defer os.RemoveAll(stateDirectory)
 	var err error
-	options.Buckets, err = bucketlist.OpenDirectory(stateDirectory, bucketlist.DirectoryOptions{
-		MaxUnreferencedBytes: 1, MaxMemoryBucketBytes: maxMemoryBucketBytes,
-	})
+	options.Buckets, err = openBuckets(&options.Chain, stateDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -208,6 +202,7 @@ func (c *closedCheckpoint) write(sink fileSink, parameters *scenario.Chain) (fai
 // It writes the complete checkpoints and the lake, and returns the number of failed transactions.
 func writeChain(ctx context.Context, options StreamOptions, sink fileSink, progress func(Progress),
 	observe func(*ClosedLedger)) (int64, error) {
+	options.lastLedger = options.Chain.Ledgers
 	stream, err := OpenStream(ctx, options)
 	if err != nil {
 		return 0, err

@@ -3,7 +3,9 @@ package generator
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -28,7 +30,7 @@ import (
 // The endpoints of a shard server. Each request names the passphrase and the shard that the client expects.
 const (
 	batchesPath = "/batches" // GET: a gob stream of the shard's signed batches, each a []wireLedger
-	offersPath  = "/offers"  // PUT: the makerOffers at the start of the next checkpoint
+	offersPath  = "/offers"  // PUT: a stream of the makerOffers at the start of each checkpoint, each after its size in 4 bytes
 	filesPath   = "/files/"  // PUT: a file of the shard, by its path on a mirror
 	summaryPath = "/summary" // PUT: the gob of a chainSummary, which completes the shard
 )
@@ -39,13 +41,17 @@ const (
 	shardDialInterval = 100 * time.Millisecond
 	// bufferedBatchCount is the number of parsed batches of each shard that wait for the closer.
 	bufferedBatchCount = 32
+	// bufferedOffersCount is the number of checkpoints whose offers may wait for each shard.
+	bufferedOffersCount = 8
 )
 
 // wireLedger is a signedLedger between processes.
 type wireLedger struct {
+	Sequence                    chain.Sequence
 	CloseTime                   uint64
 	Upgrades, Envelopes         [][]byte
-	Protocol                    uint32
+	Drafts                      []offerDraft
+	ProtocolBefore, Protocol    uint32
 	Calls                       contractsim.Stages
 	FailedCount, SignatureCount int
 }
@@ -55,17 +61,21 @@ func (l *signedLedger) toWire() wireLedger {
 	for index, transaction := range l.proposal.Transactions {
 		envelopes[index] = transaction.Envelope
 	}
-	return wireLedger{l.proposal.CloseTime, l.proposal.Upgrades, envelopes, l.protocol, l.calls, l.failedCount, l.signatureCount}
+	return wireLedger{
+		Sequence: l.plan.sequence, CloseTime: l.plan.closeTime, Upgrades: l.proposal.Upgrades, Envelopes: envelopes, Drafts: l.drafts,
+		ProtocolBefore: l.plan.protocol, Protocol: l.protocol, Calls: l.calls, FailedCount: l.failedCount, SignatureCount: l.signatureCount,
+	}
 }
 
 func (w *wireLedger) parse(networkID chain.Hash) (ledger signedLedger, err error) {
-	transactions := make([]*replay.Transaction, len(w.Envelopes))
+	transactions := make([]*replay.Transaction, len(w.Envelopes), len(w.Envelopes)+len(w.Drafts))
 	for index, envelope := range w.Envelopes {
 		if transactions[index], err = replay.ParseTransaction(networkID, envelope); err != nil {
 			return ledger, err
 		}
 	}
 	return signedLedger{
+		plan: ledgerPlan{sequence: w.Sequence, closeTime: w.CloseTime, protocol: w.ProtocolBefore}, drafts: w.Drafts,
 		proposal: replay.Proposal{Transactions: transactions, CloseTime: w.CloseTime, Upgrades: w.Upgrades},
 		protocol: w.Protocol, calls: w.Calls, failedCount: w.FailedCount, signatureCount: w.SignatureCount,
 	}, nil
@@ -82,6 +92,8 @@ type remoteShards struct {
 	// batches holds those of each shard. Batch i of the chain is from shard i modulo their number.
 	batches    []chan []signedLedger
 	batchIndex int
+	// offers holds the messages for offersPath of each shard.
+	offers []chan []byte
 }
 
 // GenerateWithShards is Generate for the shards that ServeShard serves at urls, in the order of their indexes.
@@ -95,7 +107,10 @@ func GenerateWithShards(ctx context.Context, parameters scenario.Chain, urls []s
 	if len(urls) == 0 || len(urls) > maxShardCount {
 		return nil, fmt.Errorf("%d shard URLs are given, expected 1 to %d", len(urls), maxShardCount)
 	}
-	shards := &remoteShards{urls: urls, passphrase: GetPassphrase(parameters), batches: make([]chan []signedLedger, len(urls))}
+	shards := &remoteShards{
+		urls: urls, passphrase: GetPassphrase(parameters),
+		batches: make([]chan []signedLedger, len(urls)), offers: make([]chan []byte, len(urls)),
+	}
 	shards.ctx, shards.cancel = context.WithCancelCause(ctx)
 	defer shards.close()
 	if err := shards.forEach(shards.connect); err != nil {
@@ -170,6 +185,11 @@ func (r *remoteShards) connect(index int) error {
 				defer stream.Close()
 				r.cancel(fmt.Errorf("read the signed transactions of shard %d: %w", index, r.readBatches(stream, r.batches[index])))
 			})
+			r.offers[index] = make(chan []byte, bufferedOffersCount)
+			r.group.Go(func() {
+				err := r.put(index, offersPath, &messageReader{ctx: r.ctx, messages: r.offers[index]})
+				r.cancel(fmt.Errorf("send the offers to shard %d: %w", index, cmp.Or(err, io.ErrUnexpectedEOF)))
+			})
 			return nil
 		}
 		if errors.Is(err, errShardRefusal) || r.ctx.Err() != nil || time.Now().After(deadline) {
@@ -200,18 +220,45 @@ func (r *remoteShards) readBatches(stream io.Reader, batches chan<- []signedLedg
 	}
 }
 
+// supplyOffers waits for no reply, since a round trip can take as long as the ledgers of a checkpoint.
 func (r *remoteShards) supplyOffers(_ context.Context, offers makerOffers) error {
 	encoded := offers.encode()
-	return r.forEach(func(index int) error { return r.put(index, offersPath, bytes.NewReader(encoded)) })
+	message := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
+	for _, messages := range r.offers {
+		sendUntilDone(r.ctx, messages, message)
+	}
+	return context.Cause(r.ctx)
 }
 
-func (r *remoteShards) receiveBatch(context.Context) ([]signedLedger, error) {
+// messageReader reads the concatenation of messages until ctx ends.
+type messageReader struct {
+	ctx      context.Context
+	messages <-chan []byte
+	unread   []byte
+}
+
+func (r *messageReader) Read(buffer []byte) (int, error) {
+	if len(r.unread) == 0 {
+		select {
+		case r.unread = <-r.messages:
+		case <-r.ctx.Done():
+			return 0, r.ctx.Err()
+		}
+	}
+	count := copy(buffer, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+func (r *remoteShards) receiveBatch(ctx context.Context) ([]signedLedger, error) {
 	select {
 	case ledgers := <-r.batches[r.batchIndex%len(r.urls)]:
 		r.batchIndex++
 		return ledgers, nil
 	case <-r.ctx.Done():
 		return nil, context.Cause(r.ctx)
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 

@@ -40,7 +40,10 @@ func startShards(t *testing.T, parameters scenario.Chain, count int) (shards []r
 func TestServedShardsEqualThoseThatCloseTheChainThemselves(t *testing.T) {
 	const shardCount = 3
 	payments := scenario.Chain{Seed: 3, Ledgers: 130, Accounts: 50, Load: []scenario.LoadPoint{{0, 0}, {1, 10}}}
-	for name, parameters := range map[string]scenario.Chain{"contracts": generatortest.NewContractParameters(270, 8), "payments": payments} {
+	for name, parameters := range map[string]scenario.Chain{
+		"contracts": generatortest.NewContractParameters(270, 8), "payments": payments,
+		"offers signed by the shards": generatortest.NewPublicParameters(127, 40),
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			shards, urls := startShards(t, parameters, shardCount)

@@ -2,6 +2,7 @@ package generator
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -96,16 +97,34 @@ func (s *shardServer) sendBatches(writer http.ResponseWriter, request *http.Requ
 	return nil
 }
 
-func (s *shardServer) receiveOffers(writer http.ResponseWriter, request *http.Request) error {
-	encoded, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxOffersBytes))
-	if err != nil {
-		return err
+// receiveOffers returns only with an error, which ends the server.
+func (s *shardServer) receiveOffers(_ http.ResponseWriter, request *http.Request) error {
+	for {
+		offers, err := readOffers(request.Body)
+		if err == nil {
+			err = s.signer.supplyOffers(request.Context(), offers)
+		}
+		if err != nil {
+			s.finish(fmt.Errorf("receive offers from the process that closes the chain: %w", err))
+			return err
+		}
 	}
-	offers, err := decodeOffers(encoded)
-	if err != nil {
-		return err
+}
+
+// readOffers reads one message of offersPath.
+func readOffers(stream io.Reader) (makerOffers, error) {
+	var sizeBytes uint32
+	if err := binary.Read(stream, binary.BigEndian, &sizeBytes); err != nil {
+		return nil, err
 	}
-	return s.signer.supplyOffers(request.Context(), offers)
+	if sizeBytes > maxOffersBytes {
+		return nil, fmt.Errorf("the offers have %d bytes, expected at most %d", sizeBytes, maxOffersBytes)
+	}
+	encoded := make([]byte, sizeBytes)
+	if _, err := io.ReadFull(stream, encoded); err != nil {
+		return nil, err
+	}
+	return decodeOffers(encoded)
 }
 
 func (s *shardServer) receiveFile(_ http.ResponseWriter, request *http.Request) error {

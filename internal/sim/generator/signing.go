@@ -31,7 +31,11 @@ type batchSource interface {
 
 // signedLedger is a ledger that is ready to close.
 type signedLedger struct {
+	// plan has no transactions.
+	plan     ledgerPlan
 	proposal replay.Proposal
+	// drafts is the transactions that proposal still lacks.
+	drafts []offerDraft
 	// protocol is that after the ledger.
 	protocol                    uint32
 	calls                       contractsim.Stages
@@ -40,6 +44,7 @@ type signedLedger struct {
 
 // signedBatch is consecutive ledgers of one checkpoint. ledgers and err are valid once done is closed.
 type signedBatch struct {
+	// offers is nil if the transactions that name offers are left as drafts.
 	offers  *futureOffers
 	done    chan struct{}
 	ledgers []signedLedger
@@ -91,16 +96,21 @@ func (s *signer) planBatches(ctx context.Context, options StreamOptions, shard S
 		planner.skipLedger()
 	}
 	var offers *futureOffers
+	var draftedEnd int // in planner.transactionCount
 	for index := 0; ctx.Err() == nil; index++ {
-		if s.catalog != nil && (index == 0 || planner.ledger.IsCheckpoint()) {
-			offers = &futureOffers{ready: make(chan struct{})}
+		if s.catalog != nil && needsOffersAfter(planner.ledger) {
+			offers, draftedEnd = &futureOffers{ready: make(chan struct{})}, planner.transactionCount+draftedTransactionCount
 			sendUntilDone(ctx, s.awaitedOffers, offers)
 		}
+		isDrafted := planner.transactionCount < draftedEnd
 		plans := planner.planBatch(index%max(shard.Count, 1) == shard.Index)
 		if plans == nil {
 			continue
 		}
-		batch := &signedBatch{offers: offers, done: make(chan struct{})}
+		batch := &signedBatch{done: make(chan struct{})}
+		if !isDrafted {
+			batch.offers = offers
+		}
 		sendUntilDone(ctx, s.batches, batch)
 		s.group.Go(func() {
 			defer close(batch.done)
@@ -164,6 +174,8 @@ func (s *signer) close() {
 func (b *signedBatch) signLedgers(ctx context.Context, parameters *scenario.Chain, builder *envelopeBuilder, plans []ledgerPlan) (err error) {
 	b.ledgers = make([]signedLedger, len(plans))
 	for index := range plans {
+		b.ledgers[index].plan = plans[index]
+		b.ledgers[index].plan.transactions = nil
 		proposal := &b.ledgers[index].proposal
 		proposal.CloseTime = plans[index].closeTime
 		proposal.Transactions = make([]*replay.Transaction, 0, len(plans[index].transactions))
@@ -173,7 +185,7 @@ func (b *signedBatch) signLedgers(ctx context.Context, parameters *scenario.Chai
 			return err
 		}
 	}
-	if err := b.signTransactions(builder, plans, false); err != nil || builder.catalog == nil {
+	if err := b.signTransactions(builder, plans, false); err != nil || b.offers == nil {
 		return err
 	}
 	select {
@@ -190,16 +202,15 @@ func (b *signedBatch) signTransactions(builder *envelopeBuilder, plans []ledgerP
 		plan, ledger := &plans[ledgerIndex], &b.ledgers[ledgerIndex]
 		for index := range plan.transactions {
 			transaction := &plan.transactions[index]
+			if transaction.script.needsOffers && b.offers == nil {
+				ledger.drafts = append(ledger.drafts, newOfferDraft(transaction))
+			}
 			if transaction.script.needsOffers != needsOffers || transaction.call.build != nil {
 				continue
 			}
-			envelope, signatureCount, err := builder.buildEnvelope(plan, transaction)
-			var parsed *replay.Transaction
-			if err == nil {
-				parsed, err = replay.ParseTransaction(builder.keys.networkID, envelope)
-			}
+			parsed, signatureCount, err := builder.buildTransaction(plan, transaction)
 			if err != nil {
-				return fmt.Errorf("build transaction %d of ledger %d: %w", index, plan.sequence, err)
+				return err
 			}
 			ledger.proposal.Transactions = append(ledger.proposal.Transactions, parsed)
 			ledger.signatureCount += signatureCount
@@ -209,6 +220,18 @@ func (b *signedBatch) signTransactions(builder *envelopeBuilder, plans []ledgerP
 		}
 	}
 	return nil
+}
+
+// buildTransaction returns a signed classic transaction and the number of signatures in it.
+func (b *envelopeBuilder) buildTransaction(ledger *ledgerPlan, plan *transactionPlan) (parsed *replay.Transaction, _ int, _ error) {
+	envelope, signatureCount, err := b.buildEnvelope(ledger, plan)
+	if err == nil {
+		parsed, err = replay.ParseTransaction(b.keys.networkID, envelope)
+	}
+	if err != nil {
+		return nil, 0, fmt.Errorf("build a transaction of ledger %d: %w", ledger.sequence, err)
+	}
+	return parsed, signatureCount, nil
 }
 
 func (l *signedLedger) signCalls(builder *envelopeBuilder, plan *ledgerPlan) {

@@ -26,6 +26,8 @@ type StreamOptions struct {
 
 	// batches, if set, replaces the signing in this process. The stream closes it.
 	batches batchSource
+	// lastLedger, if not 0, is the last that the caller will close.
+	lastLedger chain.Sequence
 }
 
 // ClosedLedger is one ledger of a Stream.
@@ -55,6 +57,7 @@ func (l *ClosedLedger) EncodeMeta() []byte {
 type Stream struct {
 	closer  ledgerCloser
 	batches batchSource
+	queue   *batchQueue
 	hasMeta bool
 	catalog *marketCatalog // nil for scenario.MixPayments
 	genesis *chain.Ledger  // until it is returned
@@ -67,12 +70,18 @@ func OpenStream(ctx context.Context, options StreamOptions) (_ *Stream, err erro
 		return nil, err
 	}
 	stream := &Stream{hasMeta: options.HasMeta, batches: options.batches}
+	var keys *keyring
 	if stream.batches == nil {
 		local := startSigner(options, Shard{})
-		stream.batches, stream.catalog = local, local.catalog
-	} else if options.Chain.Mix == scenario.MixPublic {
-		stream.catalog = newMarketCatalog(newKeyring(archive.ComputeNetworkID(GetPassphrase(options.Chain)), maxTraderCount))
+		stream.batches, keys = local, local.keys
+	} else {
+		keys = newKeyring(archive.ComputeNetworkID(GetPassphrase(options.Chain)), maxCallerCount)
 	}
+	if options.Chain.Mix == scenario.MixPublic {
+		drafts := newDraftSigner(stream.batches, keys)
+		stream.batches, stream.catalog = drafts, drafts.catalog
+	}
+	stream.queue = startBatchQueue(stream.batches)
 	if stream.genesis, err = stream.closer.open(ctx, options); err != nil {
 		stream.Close()
 		return nil, err
@@ -102,8 +111,8 @@ func (s *Stream) CloseLedger(ctx context.Context) (ClosedLedger, error) {
 
 // receiveBatch sets s.pending to the ledgers of the next batch.
 func (s *Stream) receiveBatch(ctx context.Context) (err error) {
-	if last := s.closer.last.Sequence; s.catalog != nil && (last == 1 || last.IsCheckpoint()) {
-		offers, err := s.catalog.listOffers(s.closer.getOfferSource())
+	if s.catalog != nil && needsOffersAfter(s.closer.last.Sequence) {
+		offers, err := s.catalog.listOffers(s.closer.getStateSource())
 		if err == nil {
 			err = s.batches.supplyOffers(ctx, offers)
 		}
@@ -111,12 +120,13 @@ func (s *Stream) receiveBatch(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	s.pending, err = s.batches.receiveBatch(ctx)
+	s.pending, err = s.queue.takeBatch(ctx, s.closer.getStateSource())
 	return err
 }
 
 // Close stops the stream's goroutines and releases its state.
 func (s *Stream) Close() {
+	s.queue.close()
 	s.batches.close()
 	s.closer.close()
 }

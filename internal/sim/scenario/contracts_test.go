@@ -43,7 +43,7 @@ func TestContractFractionNeedsThePublicMixAndProtocol20(t *testing.T) {
 }
 
 func TestMainnetScenariosHaveTheirStatedLoad(t *testing.T) {
-	for name, expected := range map[string]float64{"mainnet-small": 1e5, "mainnet": 16e6, "mainnet-cluster": 120e6} {
+	for name, expected := range map[string]float64{"mainnet-small": 1e5, "mainnet": 16e6, "mainnet-cluster": 120e6, "mainnet-large": 302e6} {
 		description, err := scenario.ReadFile("../../../scenarios/" + name + ".json")
 		if err != nil {
 			t.Fatal(err)

@@ -82,8 +82,9 @@ func (a *Applier) executeOffer(request *offerRequest, source state.Account) oper
 	isNew := request.OfferID == 0
 	hasReserve := !isNew || a.rules.hasSponsorship
 	extension := append(make(state.Extension, 0, state.MaxExtensionBytes), state.NoExtension...)
+	var offer state.Offer
 	if !isNew {
-		offer := a.state.LoadOffer(request.Source, request.OfferID)
+		offer = a.state.LoadOffer(request.Source, request.OfferID)
 		if !offer.Exists() {
 			return newResult(xdr.ManageSellOfferResultCodeManageSellOfferNotFound)
 		}
@@ -125,12 +126,11 @@ func (a *Applier) executeOffer(request *offerRequest, source state.Account) oper
 			return getReserveResult(outcome, xdr.ManageSellOfferResultCodeManageSellOfferLowReserve)
 		}
 	}
-	id, effect := request.OfferID, xdr.ManageOfferEffectManageOfferUpdated
+	effect := xdr.ManageOfferEffectManageOfferUpdated
 	if isNew {
 		a.state.IDPool++
-		id, effect = int64(a.state.IDPool), xdr.ManageOfferEffectManageOfferCreated
+		offer, effect = a.state.LoadNewOffer(request.Source, int64(a.state.IDPool)), xdr.ManageOfferEffectManageOfferCreated
 	}
-	offer := a.state.LoadOffer(request.Source, id)
 	offer.Create(state.OfferTerms{Selling: request.Asset, Buying: request.CounterAsset, Amount: amount, Price: request.price, Flags: request.flags}, extension)
 	if a.rules.hasLiabilities {
 		a.addOfferLiabilities(offer, selling, buying, 1)

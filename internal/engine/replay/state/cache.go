@@ -21,6 +21,8 @@ type entry struct {
 	undoNumber int    // the index plus 1 of its newest record in the undo log, or 0
 	hash       uint32
 	heapBytes  int32 // capacity of value outside inline, as last accounted
+	// lastChange is cache.finishedCount after the last ledger that changed it, or 0.
+	lastChange uint32
 
 	isReferenced        bool // since the clock hand last passed
 	isDirty             bool // changed by a committed step of the open ledger
@@ -39,17 +41,20 @@ type slot struct {
 // cache is a hash table with linear probing and clock eviction. Entries are allocated
 // in chunks and recycled, so that a miss allocates nothing in the steady state.
 type cache struct {
-	seed        maphash.Seed
 	table       []slot    // the length is a power of two, and at most half are in use
 	chunks      [][]entry // slices, since the nil check of an array pointer would read another cache line
 	freeNumbers []uint32
 	entryCount  int
 	heapBytes   int64
 	clockIndex  int
+	// finishedCount is the number of closed ledgers, and lastEvictedChange the highest lastChange of an evicted entry.
+	finishedCount, lastEvictedChange uint32
 }
 
+var hashSeed = maphash.MakeSeed()
+
 func newCache() cache {
-	return cache{seed: maphash.MakeSeed(), table: make([]slot, 2*entriesPerChunk)}
+	return cache{table: make([]slot, 2*entriesPerChunk)}
 }
 
 func (c *cache) getEntry(number uint32) *entry {
@@ -58,11 +63,11 @@ func (c *cache) getEntry(number uint32) *entry {
 
 func (c *cache) getMask() uint32 { return uint32(len(c.table) - 1) }
 
-func (c *cache) computeHash(key []byte) uint32 { return uint32(maphash.Bytes(c.seed, key)) }
+func computeHash(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
 
 // findOrInsert returns the entry of key. A new entry has an empty value.
 func (c *cache) findOrInsert(key []byte) (e *entry, isNew bool) {
-	hash, mask := c.computeHash(key), c.getMask()
+	hash, mask := computeHash(key), c.getMask()
 	for index := hash & mask; c.table[index].number != 0; index = (index + 1) & mask {
 		if c.table[index].hash == hash {
 			if e = c.getEntry(c.table[index].number); bytes.Equal(e.key, key) {
@@ -71,17 +76,22 @@ func (c *cache) findOrInsert(key []byte) (e *entry, isNew bool) {
 			}
 		}
 	}
+	return c.insert(key, hash), true
+}
+
+// insert returns a new entry with an empty value. The cache has none with key.
+func (c *cache) insert(key []byte, hash uint32) *entry {
 	if len(c.freeNumbers) == 0 {
 		c.addChunk()
 	}
 	number := c.freeNumbers[len(c.freeNumbers)-1]
 	c.freeNumbers = c.freeNumbers[:len(c.freeNumbers)-1]
-	e = c.getEntry(number)
+	e := c.getEntry(number)
 	length := copy(e.inline[:], key)
 	e.key, e.value, e.hash, e.isReferenced = e.inline[:length], e.inline[length:length], hash, false
 	c.insertSlot(slot{hash, number})
 	c.entryCount++
-	return e, true
+	return e
 }
 
 func (c *cache) insertSlot(added slot) {
@@ -148,6 +158,7 @@ func (c *cache) remove(number uint32) {
 	c.table[hole] = slot{}
 	c.entryCount--
 	c.heapBytes -= int64(e.heapBytes)
-	e.key, e.value, e.heapBytes = nil, nil, 0
+	c.lastEvictedChange = max(c.lastEvictedChange, e.lastChange)
+	e.key, e.value, e.heapBytes, e.lastChange = nil, nil, 0, 0
 	c.freeNumbers = append(c.freeNumbers, number)
 }

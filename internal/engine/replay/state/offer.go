@@ -45,6 +45,12 @@ func (s *State) LoadOffer(seller *envelope.AccountID, id int64) Offer {
 	return Offer{s.Load(s.getOfferKey(seller, id))}
 }
 
+// LoadNewOffer is LoadOffer for an ID that IDPool has just issued, and that the Reader therefore lacks.
+func (s *State) LoadNewOffer(seller *envelope.AccountID, id int64) Offer {
+	e, _ := s.cache.findOrInsert(s.getOfferKey(seller, id))
+	return Offer{Entry{state: s, entry: e}}
+}
+
 func (s *State) getOfferKey(seller *envelope.AccountID, id int64) []byte {
 	return binary.BigEndian.AppendUint64(s.startKey(xdr.LedgerEntryTypeOffer, seller), uint64(id))
 }

@@ -41,6 +41,7 @@ type State struct {
 	reader      Reader
 	budgetBytes int64
 	cache       cache
+	recent      *recentHashes // nil before the first Preloader
 	err         error
 	keyBuffer   [maxKeyBytes]byte
 
@@ -76,11 +77,7 @@ func (s *State) Err() error { return s.err }
 func (s *State) Load(key []byte) Entry {
 	e, isNew := s.cache.findOrInsert(key)
 	if isNew {
-		value, found, err := s.reader.Get(e.value, e.key)
-		if err == nil && found {
-			// Accessors index the value without further checks.
-			err = xdr.LedgerEntryView(value).ValidateFull()
-		}
+		value, err := appendValidEntry(s.reader, e.value, e.key)
 		if err == nil {
 			e.value = value
 			s.cache.accountSize(e)
@@ -89,6 +86,15 @@ func (s *State) Load(key []byte) Entry {
 		}
 	}
 	return Entry{state: s, entry: e}
+}
+
+// appendValidEntry appends the xdr(LedgerEntry) of key to buffer, if it exists. Accessors index a value without further checks.
+func appendValidEntry(reader Reader, buffer, key []byte) ([]byte, error) {
+	extended, found, err := reader.Get(buffer, key)
+	if err == nil && found {
+		err = xdr.LedgerEntryView(extended[len(buffer):]).ValidateFull()
+	}
+	return extended, err
 }
 
 // GetEntry returns a copy of the xdr(LedgerEntry) of key, or nil if there is
@@ -147,8 +153,9 @@ func getTypePrefix(kind xdr.LedgerEntryType) []byte {
 // order, to write. write must make them visible to the Reader and must not retain them.
 func (s *State) FinishLedger(write func([]bucketlist.Change) error) error {
 	s.changes = s.changes[:0]
+	s.cache.finishedCount++
 	for _, e := range s.dirty {
-		e.isDirty = false
+		e.isDirty, e.lastChange = false, s.cache.finishedCount
 		s.cache.accountSize(e)
 		switch exists := len(e.value) > 0; {
 		case exists && e.existedBeforeLedger:

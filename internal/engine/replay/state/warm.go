@@ -1,10 +1,6 @@
 package state
 
-import (
-	"unsafe"
-
-	"ledgersync/internal/platform/cpucache"
-)
+import "ledgersync/internal/platform/cpucache"
 
 // warmingReader is a Reader that can prepare several calls to Get at once, as *bucketlist.List does.
 type warmingReader interface{ Warm(keys [][]byte) }
@@ -37,7 +33,7 @@ func (w *Warmer) Warm(s *State) {
 	c, start := &s.cache, 0
 	for index := range w.reads {
 		read := &w.reads[index]
-		read.hash, start = c.computeHash(w.keyBytes[start:read.keyEnd]), read.keyEnd
+		read.hash, start = computeHash(w.keyBytes[start:read.keyEnd]), read.keyEnd
 	}
 	for index := range w.reads {
 		cpucache.LoadValue(&c.table[w.reads[index].hash&c.getMask()].hash)
@@ -55,14 +51,18 @@ func (w *Warmer) Warm(s *State) {
 			e.loadLines()
 		}
 	}
-	// The missing keys will take these entries.
-	for _, number := range c.freeNumbers[max(len(c.freeNumbers)-len(w.missing), 0):] {
-		c.getEntry(number).loadLines()
-	}
+	c.warmFreeEntries(len(w.missing))
 	if reader, canWarm := s.reader.(warmingReader); canWarm && len(w.missing) > 0 {
 		reader.Warm(w.missing)
 	}
 	w.keyBytes, w.reads, w.missing = w.keyBytes[:0], w.reads[:0], w.missing[:0]
+}
+
+// warmFreeEntries reads the entries that the next insertedCount keys will take.
+func (c *cache) warmFreeEntries(insertedCount int) {
+	for _, number := range c.freeNumbers[max(len(c.freeNumbers)-insertedCount, 0):] {
+		c.getEntry(number).loadLines()
+	}
 }
 
 // findByHash returns an entry with hash, or nil. It reads only the table.
@@ -76,6 +76,4 @@ func (c *cache) findByHash(hash uint32) *entry {
 }
 
 // loadLines reads each cache line of e.
-func (e *entry) loadLines() {
-	cpucache.LoadBytes(unsafe.Slice((*byte)(unsafe.Pointer(e)), unsafe.Sizeof(*e)))
-}
+func (e *entry) loadLines() { cpucache.LoadStruct(e) }
