@@ -24,6 +24,8 @@ type creditPool struct {
 	mutex                       sync.Mutex
 	grantedBytes, priorityBytes int64
 	queue                       []*creditRequest
+	// unfinished holds the requests of queue and those that have credit.
+	unfinished []*creditRequest
 	// progressTime is when a holder of credit last advanced.
 	progressTime time.Time
 }
@@ -31,14 +33,16 @@ type creditPool struct {
 type creditRequest struct {
 	sizeBytes int64
 	granted   chan struct{}
+	startTime time.Time
 }
 
 // acquireCredit waits for the credit of a transfer of sizeBytes. release is idempotent.
 func (p *creditPool) acquireCredit(ctx context.Context, sizeBytes int64) (release func(), _ error) {
-	request := &creditRequest{sizeBytes: min(sizeBytes, maxChargeBytes), granted: make(chan struct{})}
-	p.update(func() { p.queue = append(p.queue, request) })
+	request := &creditRequest{sizeBytes: min(sizeBytes, maxChargeBytes), granted: make(chan struct{}), startTime: time.Now()}
+	p.update(func() { p.queue, p.unfinished = append(p.queue, request), append(p.unfinished, request) })
 	release = sync.OnceFunc(func() {
 		p.update(func() {
+			p.unfinished = slices.DeleteFunc(p.unfinished, func(other *creditRequest) bool { return other == request })
 			if index := slices.Index(p.queue, request); index >= 0 {
 				p.queue = slices.Delete(p.queue, index, index+1)
 			} else {
@@ -87,4 +91,15 @@ func (p *creditPool) hasWaitingUpload() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.queue) > 0
+}
+
+// getMeanAge returns the mean time since the arrival of the requests that hold or wait for credit, or 0.
+func (p *creditPool) getMeanAge() (age time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	for _, request := range p.unfinished {
+		age += now.Sub(request.startTime) / time.Duration(len(p.unfinished))
+	}
+	return age
 }

@@ -38,6 +38,7 @@ func (s *server) newHandler() http.Handler {
 		"PUT " + storeclient.SegmentsPath:                                                    s.admitUpload(s.handleUpload),
 		"GET " + storeclient.SegmentsPath + "/{first}/{last}":                                s.handleSegment,
 		"GET " + storeclient.SegmentsPath + "/{first}/{last}" + storeclient.ObjectListSuffix: s.handleObjectList,
+		"GET " + storeclient.BacklogPath:                                                     s.handleBacklog,
 		"GET " + storeclient.SpareBytesPath:                                                  s.handleSpareBytes,
 		"PUT " + storeclient.ObjectsPath + "/{id}":                                           s.admitUpload(s.handleObjectUpload),
 		"GET " + storeclient.ObjectsPath + "/{id}":                                           s.handleObject,

@@ -132,6 +132,9 @@ func TestObjectIsEncodedAndCopiedWhileItsBucketLoads(t *testing.T) {
 		f := newObjectFixture(t, objectRandomBytes)
 		waitForLoad, waitForCopy := f.startLoad(), f.startCopy(t.Context(), f.client.ProduceObject)
 		time.Sleep(2 * storeclient.DefaultStallTimeout) // The copy receives no page meanwhile.
+		if backlog, err := f.client.FetchBacklog(t.Context(), f.second.Address); err != nil || backlog == 0 {
+			t.Errorf("expected a backlog while the object is written, actual %v, error %v", backlog, err)
+		}
 		f.sendEnd(false)
 		requireNoError(t, waitForLoad())
 		requireNoError(t, waitForCopy())

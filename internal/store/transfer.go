@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"runtime"
@@ -36,6 +37,20 @@ func (s *server) admitUpload(receive func(request *http.Request, body io.Reader)
 		}
 		return err
 	}
+}
+
+// backlogPerObjectByte makes the largest object that is being written count as a backlog, of about a second for each 500 MB.
+// It is one stream, which would otherwise share the store's link and cores equally with each upload.
+const backlogPerObjectByte = 2 * time.Nanosecond
+
+// handleBacklog answers storeclient.Client.FetchBacklog.
+func (s *server) handleBacklog(response http.ResponseWriter, _ *http.Request) error {
+	backlog := s.credits.getMeanAge()
+	if segments := s.segments.Load(); segments != nil {
+		backlog = max(backlog, time.Duration(segments.GetLargestTransferBytes())*backlogPerObjectByte)
+	}
+	_, _ = fmt.Fprint(response, int64(backlog)) // fails only if the client is gone
+	return nil
 }
 
 type uploadBody struct {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"ledgersync/internal/wire/storeclient"
 )
@@ -41,4 +42,32 @@ func testPausedUploadsReturnTheirCredit(t *testing.T) {
 	grants.Wait()
 	content := make([]byte, storeclient.LargeUploadBytes)
 	requireError(t, client.UploadSegment(ctx, s.Address, bytes.NewReader(content), int64(len(content)), nil), storeclient.ErrInvalidSegment)
+}
+
+func TestBacklogIsTheMeanAgeOfUnfinishedUploads(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const stepTime = 500 * time.Millisecond
+		s := newCluster(t).startStores(1)[0]
+		client := s.cluster.client
+		requireBacklog := func(situation string, expected time.Duration) {
+			time.Sleep(stepTime)
+			if backlog, err := client.FetchBacklog(t.Context(), s.Address); err != nil || backlog.Round(stepTime/2) != expected {
+				t.Errorf("%s: expected a backlog of %v, actual %v, error %v", situation, expected, backlog, err)
+			}
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var uploads sync.WaitGroup
+		startUploads := func() {
+			for range 4 * runtime.GOMAXPROCS(0) { // all the credit
+				uploads.Go(func() { _ = client.UploadSegment(ctx, s.Address, pausedContent{ctx}, 1<<30, nil) })
+			}
+		}
+		startUploads()
+		requireBacklog("uploads with credit", stepTime)
+		startUploads()
+		requireBacklog("as many that wait", (2*stepTime+stepTime)/2)
+		cancel()
+		uploads.Wait()
+		requireBacklog("no uploads", 0)
+	})
 }

@@ -1,11 +1,61 @@
 package worker
 
 import (
+	"context"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"ledgersync/internal/wire/protocol"
 )
+
+const (
+	// maxBacklog is the backlog of a replica group up to which an upload looks for no other.
+	maxBacklog = 500 * time.Millisecond
+	// maxComparedGroupCount bounds the requests for one upload while every store has a backlog.
+	maxComparedGroupCount = 3
+)
+
+// avoidBacklog returns taken, a result of takeGroup for candidates, or exchanges it for a free one with a shorter backlog.
+// Otherwise a slow store would queue one segment of every worker, and finish them long after the other stores.
+func (w *worker) avoidBacklog(ctx context.Context, taken []protocol.Member, candidates [][]protocol.Member) []protocol.Member {
+	if len(candidates) == 1 {
+		return taken
+	}
+	candidates = slices.Clone(candidates)
+	backlog := w.fetchBacklog(ctx, taken)
+	for count := 1; count < maxComparedGroupCount && backlog > maxBacklog; count++ {
+		other := w.creditRequests.tryTakeGroup(candidates)
+		if other == nil {
+			break
+		}
+		if otherBacklog := w.fetchBacklog(ctx, other); otherBacklog < backlog {
+			taken, other, backlog = other, taken, otherBacklog
+		}
+		for _, store := range other {
+			w.creditRequests.endRequest(store)
+		}
+		candidates = slices.DeleteFunc(candidates, func(group []protocol.Member) bool { return slices.Equal(group, other) })
+	}
+	return taken
+}
+
+// fetchBacklog returns the longest backlog of the stores of group. That of a store that does not answer is unbounded.
+func (w *worker) fetchBacklog(ctx context.Context, group []protocol.Member) time.Duration {
+	backlogs := make([]time.Duration, len(group))
+	var requests sync.WaitGroup
+	for index, store := range group {
+		requests.Go(func() {
+			var err error
+			if backlogs[index], err = w.storeClient.FetchBacklog(ignoreActivity(ctx), store.Address); err != nil {
+				backlogs[index] = math.MaxInt64
+			}
+		})
+	}
+	requests.Wait()
+	return slices.Max(backlogs)
+}
 
 // creditRequests limits a worker to one upload that waits for credit at each store. Its other
 // segments go to the replica groups that grant credit, so a slow store receives fewer of them and
@@ -38,6 +88,13 @@ func (r *creditRequests) takeGroup(candidates [][]protocol.Member, canceled, cha
 		group = choice.chosen
 	})
 	return group
+}
+
+// tryTakeGroup is takeGroup without waiting.
+func (r *creditRequests) tryTakeGroup(candidates [][]protocol.Member) []protocol.Member {
+	canceled := make(chan struct{})
+	close(canceled)
+	return r.takeGroup(candidates, canceled, nil)
 }
 
 // endRequest must be called once for each store that takeGroup has returned.

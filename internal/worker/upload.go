@@ -153,7 +153,7 @@ func (u *replicaUpload) chooseStores(
 			return candidates[0]
 		}
 		if chosen := u.worker.creditRequests.takeGroup(candidates, ctx.Done(), storesChanged); chosen != nil {
-			return chosen
+			return u.worker.avoidBacklog(ctx, chosen, candidates)
 		}
 	}
 	return nil

@@ -4,14 +4,17 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
 )
 
 func TestSlowUploadDoesNotStopTheLaterOnes(t *testing.T) {
@@ -63,6 +66,49 @@ func TestStoreWithoutCreditDelaysOnlyOneSegment(t *testing.T) {
 	requireEqual(t, "group while none grants credit", "", takeGroup(ctx))
 	time.AfterFunc(time.Millisecond, func() { requests.endRequest(slow) })
 	requireEqual(t, "group after its grant", "slow", takeGroup(t.Context()))
+}
+
+func TestUploadAvoidsAGroupWithABacklog(t *testing.T) {
+	const unreachable = -1
+	for name, test := range map[string]struct {
+		// backlogs has the two stores of each group, in order of preference.
+		backlogs             []time.Duration
+		expectedGroupIndex   int
+		expectedRequestCount int32
+	}{
+		"short backlog":         {[]time.Duration{0, maxBacklog, 0, 0}, 0, 2},
+		"slow partner":          {[]time.Duration{0, time.Minute, 0, 0, 0, 0}, 1, 4},
+		"unreachable partner":   {[]time.Duration{0, unreachable, time.Minute, 0}, 1, 4},
+		"backlog at each group": {[]time.Duration{3 * time.Second, 0, 0, time.Second, 2 * time.Second, 0, 0, 0}, 1, 6},
+		"only group":            {[]time.Duration{time.Minute, 0}, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Run(t, func(t *bubble.T) {
+				credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
+				requireNoError(t, err)
+				w := &worker{storeClient: storeclient.New(credentials.WithDialer(t.Dial))}
+				defer w.storeClient.Close()
+				var requestCount atomic.Int32
+				var stores []protocol.Member
+				for index, backlog := range test.backlogs {
+					listener := t.Listen()
+					handler := http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+						if requestCount.Add(1); backlog == unreachable {
+							response.WriteHeader(http.StatusServiceUnavailable)
+						}
+						_, _ = fmt.Fprint(response, int64(backlog))
+					})
+					go func() { _ = transport.Serve(t.Context(), listener, credentials, handler) }()
+					stores = append(stores, protocol.Member{Name: fmt.Sprint(index), Address: listener.Addr().String()})
+				}
+				groups := slices.Collect(slices.Chunk(stores, 2))
+				chosen := w.avoidBacklog(t.Context(), w.creditRequests.tryTakeGroup(groups), groups)
+				requireEqual(t, "first store of the group", groups[test.expectedGroupIndex][0], chosen[0])
+				requireEqual(t, "requests", test.expectedRequestCount, requestCount.Load())
+				requireEqual(t, "stores with a pending request", 2, len(w.creditRequests.isPending))
+			})
+		})
+	}
 }
 
 func TestSubstituteIsInAZoneWithoutACopy(t *testing.T) {

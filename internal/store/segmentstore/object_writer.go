@@ -113,3 +113,13 @@ func (s *Store) GetObjectProgress(id segment.ObjectID) int64 {
 	}
 	return sizeBytes
 }
+
+// GetLargestTransferBytes returns the size so far of the largest object that is being written, or 0.
+func (s *Store) GetLargestTransferBytes() (sizeBytes int64) {
+	s.objects.mutex.Lock()
+	defer s.objects.mutex.Unlock()
+	for _, writer := range s.objects.writers {
+		sizeBytes = max(sizeBytes, writer.sizeBytes.Load())
+	}
+	return sizeBytes
+}

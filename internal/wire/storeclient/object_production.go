@@ -26,20 +26,20 @@ const (
 // or encodes the bucket if that is empty. The store that encodes must have loaded enough of the bucket to know that it needs an object.
 // The work continues if ctx ends.
 func (c *Client) ProduceObject(ctx context.Context, address, peerAddress, id string) (sizeBytes int64, _ error) {
-	return parseSize(c.post(ctx, BucketRoute{Address: address, PeerAddress: peerAddress}, ObjectsPath+"/"+id, nil))
+	return parseNumber(c.post(ctx, BucketRoute{Address: address, PeerAddress: peerAddress}, ObjectsPath+"/"+id, nil))
 }
 
 // RaceObject is ProduceObject for work that ends with ctx, unless others need it.
 func (c *Client) RaceObject(ctx context.Context, address, peerAddress, id string) (sizeBytes int64, _ error) {
-	return parseSize(c.post(ctx, BucketRoute{Address: address, PeerAddress: peerAddress}, ObjectsPath+"/"+id+RaceSuffix, nil))
+	return parseNumber(c.post(ctx, BucketRoute{Address: address, PeerAddress: peerAddress}, ObjectsPath+"/"+id+RaceSuffix, nil))
 }
 
 // FetchObjectProgress returns how many bytes of an object the store at address has, by any kind of transfer.
 func (c *Client) FetchObjectProgress(ctx context.Context, address, id string) (int64, error) {
-	return parseSize(c.fetchText(ctx, address, ObjectsPath+"/"+id+ProgressSuffix))
+	return parseNumber(c.fetchText(ctx, address, ObjectsPath+"/"+id+ProgressSuffix))
 }
 
-func parseSize(reply []byte, err error) (int64, error) {
+func parseNumber(reply []byte, err error) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
