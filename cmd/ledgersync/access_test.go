@@ -112,10 +112,8 @@ func (c *accessCluster) testInternalPorts(t *testing.T) {
 	requireNoError(t, err)
 	// These clients accept the server, so only the server can end the handshake.
 	withoutCertificate, withOtherSecret := c.credentials.NewTLSConfig(), c.credentials.NewTLSConfig()
-	withoutCertificate.Certificates = nil
-	withOtherSecret.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return &other.NewTLSConfig().Certificates[0], nil
-	}
+	withoutCertificate.GetClientCertificate = nil
+	withOtherSecret.GetClientCertificate = other.NewTLSConfig().GetClientCertificate
 	for _, address := range c.internalAddresses {
 		if code, text := sendRequest(t, c.credentials.NewTLSConfig(), http.MethodGet, "https://"+address+"/version", ""); code == 0 {
 			t.Errorf("%s: expected a reply with the secret, actual %s", address, text)
@@ -166,7 +164,8 @@ func (c *accessCluster) testKeyModes(t *testing.T) {
 	secret, err := os.ReadFile(filepath.Join(c.directory, config.SecretFileName))
 	requireNoError(t, err)
 	requirePrivateFiles(t, c.directory, secret, 1)
-	requirePrivateFiles(t, c.directory, c.credentials.KeyPEM, 0)
+	requirePrivateFiles(t, c.directory, []byte("PRIVATE KEY"), 0)
+	requirePrivateFiles(t, c.directory, c.credentials.FormatWorkerSecret(), 0)
 }
 
 // openSession returns the error that ends a session after its first report, or nil if the leader answers.

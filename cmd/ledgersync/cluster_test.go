@@ -74,7 +74,8 @@ func (c *testCluster) startStore(name string, flags ...string) *commandProcess {
 }
 
 func (c *testCluster) startWorker(name string, arguments ...string) *commandProcess {
-	return startCommand(c.t, c.addRoleArguments(append([]string{"worker", "--name", name}, arguments...)...)...)
+	worker := []string{"worker", "--name", name, "--secret-file", filepath.Join(filepath.Dir(c.configPath), "worker-secret")}
+	return startCommand(c.t, c.addRoleArguments(append(worker, arguments...)...)...)
 }
 
 // startSlowWorker starts a worker that takes 25 s for 1,000 ledgers.

@@ -58,7 +58,7 @@ for one that is gone, status says so, and 'ledgersync member remove --lost NAME'
 }
 
 func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
-	credentials, err := options.resolve()
+	credentials, err := options.resolve(options.Resolve)
 	if err != nil {
 		return err
 	}

@@ -19,8 +19,8 @@ func newInitCommand() *cobra.Command {
 	var node config.Node
 	command := &cobra.Command{
 		Use:   "init",
-		Short: "Write the configuration and secret of a cluster on several machines",
-		Long: `Init writes ledgersync.toml and secret, and never overwrites either. The file has a new
+		Short: "Write the configuration and secrets of a cluster on several machines",
+		Long: `Init writes ledgersync.toml, secret and worker-secret, and never overwrites one. The first has a new
 node_id and the names of the stores; --stores N names them store-0, store-1 and so on.
 Settings that are not given as flags are left as comments to fill in.`,
 		Example: `  ledgersync init --output cluster --coordinator-addresses a:7700,b:7700,c:7700 --store-names a,b,c \
@@ -35,13 +35,15 @@ Settings that are not given as flags are left as comments to fill in.`,
 			} else if err != nil {
 				return newUsageError("%w", err)
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), `Wrote %s and %s. Review the first, copy both to every machine, and run:
+			_, err = fmt.Fprintf(command.OutOrStdout(), `Wrote %s, %s and %s. Review the first, and copy it to every machine.
+Copy the second to those of the stores and coordinators, and only the third to those of the workers. Then run:
 
   ledgersync check       --config %[1]s
   ledgersync coordinator --config %[1]s --data DIR
   ledgersync store       --config %[1]s --data DIR --name NAME    # one of store_names
-  ledgersync worker      --config %[1]s
-`, filepath.Join(directory, config.FileName), filepath.Join(directory, config.SecretFileName))
+  ledgersync worker      --config %[1]s --secret-file %[3]s
+`, filepath.Join(directory, config.FileName), filepath.Join(directory, config.SecretFileName),
+				filepath.Join(directory, config.WorkerSecretFileName))
 			return err
 		},
 	}

@@ -29,6 +29,7 @@ type roleOptions struct {
 	zone                              string
 	directory                         string
 	adminAddress, defaultAdminAddress string
+	secretIDs                         []string
 }
 
 func (o *roleOptions) addFlags(flags *pflag.FlagSet, directoryUsage, defaultAdminAddress string) {
@@ -40,9 +41,9 @@ func (o *roleOptions) addFlags(flags *pflag.FlagSet, directoryUsage, defaultAdmi
 	config.MarkPaths(flags, "data")
 }
 
-// resolve validates the options and returns the cluster's credentials.
-func (o *roleOptions) resolve() (*transport.Credentials, error) {
-	credentials, err := o.Resolve()
+// resolve validates the options and returns the credentials of loadCredentials, which is a method of o.Membership.
+func (o *roleOptions) resolve(loadCredentials func() (*transport.Credentials, error)) (*transport.Credentials, error) {
+	credentials, err := loadCredentials()
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
@@ -53,6 +54,7 @@ func (o *roleOptions) resolve() (*transport.Credentials, error) {
 	if !zonePattern.MatchString(o.zone) {
 		return nil, newUsageError("--zone is %.100q, expected at most 63 letters, digits, dots, hyphens and underscores", o.zone)
 	}
+	o.secretIDs = credentials.ListSecretIDs()
 	return credentials, nil
 }
 
@@ -63,6 +65,7 @@ func (o *roleOptions) run(ctx context.Context, runRole func(context.Context) err
 	if err != nil {
 		return err
 	}
+	slog.Info("loaded the secret file", "secret_ids", strings.Join(o.secretIDs, ","))
 	slog.Info("serving metrics and pprof", "url", "http://"+listener.Addr().String())
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -65,7 +65,7 @@ func newStoreCommand() *cobra.Command {
 }
 
 func runStore(ctx context.Context, options *storeOptions) error {
-	credentials, err := options.resolve()
+	credentials, err := options.resolve(options.Resolve)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/machine"
@@ -37,8 +39,8 @@ func newWorkerCommand() *cobra.Command {
 		Use:   "worker --coordinator-addresses HOST:PORT,... --secret-file FILE",
 		Short: "Run a worker, which replays ranges of history",
 		Long:  "Workers are disposable and may join or leave at any time. One uses all cores of its machine. On SIGTERM it hands back its chunks.",
-		Example: `  ledgersync worker --config ledgersync.toml --exit-when-idle
-  ledgersync worker --coordinator-addresses coordinator:7700 --secret-file secret`,
+		Example: `  ledgersync worker --config ledgersync.toml --secret-file worker-secret --exit-when-idle
+  ledgersync worker --coordinator-addresses coordinator:7700 --secret-file worker-secret`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runWorker(command.Context(), &options, nil) },
 	}
@@ -77,7 +79,7 @@ func runWorker(ctx context.Context, options *workerOptions, wrapEngine func(engi
 		defer os.RemoveAll(directory)
 		options.directory = directory
 	}
-	credentials, err := options.resolve()
+	credentials, err := options.resolve(options.ResolveAnyRole)
 	if err != nil {
 		return err
 	}
@@ -93,12 +95,16 @@ func runWorker(ctx context.Context, options *workerOptions, wrapEngine func(engi
 		return err
 	}
 	defer lock.Close()
+	if !credentials.IsWorker() && !cluster.IsSupervised() {
+		slog.Warn("--secret-file is the cluster secret, with which this machine could act as any role; " +
+			"give a worker's machine only worker-secret, which 'ledgersync secret derive' writes")
+	}
 	machine.SetBatchScheduling(workerTimeSlice)
 	return options.run(ctx, func(ctx context.Context) error {
 		return worker.Run(ctx, worker.Options{
 			Name: options.name, Zone: options.zone, Directory: options.directory, BucketDirectory: options.bucketDirectory,
 			MaxBucketCacheBytes: int64(options.bucketCacheMB) << 20, MemoryBytes: int64(options.memoryMB) << 20,
-			Coordinators: options.CoordinatorAddresses, Credentials: credentials, ExitWhenIdle: options.exitWhenIdle,
+			Coordinators: options.CoordinatorAddresses, Credentials: credentials.RestrictToWorker(), ExitWhenIdle: options.exitWhenIdle,
 			Registerer: prometheus.DefaultRegisterer, WrapEngine: wrapEngine,
 		})
 	})

@@ -274,6 +274,18 @@ func (l *leader) selectMirrors(mirrors []protocol.MirrorConfig) []protocol.Mirro
 	return mirrors
 }
 
+// listCloneSourceURLs returns the configured sources, and the other stores of those that are nodes.
+func (l *leader) listCloneSourceURLs() []string {
+	urls := slices.Clone(l.options.CloneSources)
+	if l.clone.view != nil {
+		for _, source := range l.clone.view.Sources {
+			urls = append(urls, source.URL)
+		}
+	}
+	slices.Sort(urls)
+	return slices.Compact(urls)
+}
+
 // addCloneFields completes a lease of the scheduler with what a clone adds to it.
 func (s *workerSet) addCloneFields(lease *protocol.Lease) {
 	if hasMeta(s.identity) {

@@ -114,7 +114,7 @@ func runServer(parent context.Context, options Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { survey.run(groupContext); return nil })
 	group.Go(func() error {
-		return transport.Serve(groupContext, options.Listener, options.Credentials, s.newHandler())
+		return transport.Serve(groupContext, options.Listener, options.Credentials, s.newHandler(), workerProcedures...)
 	})
 	group.Go(func() error { return s.member.Run(groupContext) })
 	group.Go(func() error { s.watchMember(groupContext); return nil })
@@ -203,6 +203,9 @@ func (s *server) getLeader() (*leader, <-chan struct{}) {
 	defer s.stateMutex.Unlock()
 	return s.leader, s.elected
 }
+
+// workerProcedures is what a worker's secret permits. Every other procedure is for members and operators.
+var workerProcedures = []string{transport.AwaitLeadershipProcedure, protocol.WorkerSessionProcedure}
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()

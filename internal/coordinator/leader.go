@@ -343,7 +343,7 @@ func (l *leader) updateSettings(now time.Time) {
 	node := &l.nodeSettings
 	settings := &protocol.Settings{
 		Identity: l.identity, Replicas: node.Replicas, NetworkURLs: node.NetworkURLs,
-		Mirrors: l.selectMirrors(slices.Clone(node.Mirrors)), MetaSources: slices.Clone(node.MetaSources),
+		Mirrors: l.selectMirrors(slices.Clone(node.Mirrors)), MetaSources: slices.Clone(node.MetaSources), CloneSources: l.listCloneSourceURLs(),
 		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough, RemoteLevel: l.options.getRemoteLevel(),
 	}
 	// Until the stores have connected, the processes keep their last list. Each connection would otherwise cost

@@ -153,7 +153,10 @@ func (s *workerSet) addBadSnapshotProblem(now time.Time, result *protocol.LeaseR
 func (w *workerSession) buildCommand() *protocol.WorkerCommand {
 	command := w.pending
 	w.pending = protocol.WorkerCommand{}
-	command.Settings, command.Stores = w.takeUpdates(w.workers.hub)
+	if command.Settings, command.Stores = w.takeUpdates(w.workers.hub); command.Settings != nil {
+		command.Settings = new(*command.Settings)
+		command.Settings.CloneSources = nil // A worker gets the URLs, which may hold a token, only with a lease that needs them.
+	}
 	command.Tip = w.workers.scheduler.GetTip()
 	command.StitchedLedger = w.workers.prefix.getStitchedLedger()
 	command.NoWorkLeft = w.noWorkLeft && len(command.Leases) == 0

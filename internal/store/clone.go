@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/archive"
@@ -30,6 +31,10 @@ func (s *server) serveCloneRelay(writer http.ResponseWriter, request *http.Reque
 		}
 		if source, isOpen := s.relayedSources.Load(location); isOpen {
 			return source.(clonesource.Source), nil
+		}
+		// A worker must not read other files, buckets or hosts with this store's permissions.
+		if urls := s.cloneSourceURLs.Load(); urls == nil || !slices.Contains(*urls, location) {
+			return nil, fmt.Errorf("the leader has not named this location to store %s as a clone source", s.options.Name)
 		}
 		source, err := clonesource.Open(location)
 		if err == nil {

@@ -92,6 +92,7 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 			return s.deferInitialization(err)
 		}
 		s.replicaCount.Store(int32(command.Settings.Replicas))
+		s.cloneSourceURLs.Store(&command.Settings.CloneSources)
 		if err := s.mirrors.configure(command.Settings, &s.options); err != nil {
 			s.logger.Warn("mirror settings are unusable here; workers fetch buckets themselves", "error", err)
 		}

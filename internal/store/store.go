@@ -120,8 +120,10 @@ type server struct {
 	metaMemory *admission.Budget
 	// relayedSources holds the clonesource.Source of each URL that a worker has asked for.
 	relayedSources sync.Map
-	cloneHandler   http.Handler
-	found          atomic.Pointer[clonesource.Directory]
+	// cloneSourceURLs is protocol.Settings.CloneSources, or nil before the first settings.
+	cloneSourceURLs atomic.Pointer[[]string]
+	cloneHandler    http.Handler
+	found           atomic.Pointer[clonesource.Directory]
 	// hasSetAside is true if found lacks a file of its directory.
 	hasSetAside atomic.Bool
 	// replicatedLedger is the latest protocol.StoreCommand.Replicated of the session.
@@ -181,7 +183,7 @@ func run(ctx context.Context, options Options) error {
 	}
 	watchdog.SetTimeout(diskTimeout, s.reader.HasPeers) // The only store has none that could take its uploads.
 	defer s.close()
-	group.Go(func() error { return transport.Serve(ctx, options.Listener, options.Credentials, s.newHandler()) })
+	group.Go(func() error { return s.serveInternalPort(ctx) })
 	group.Go(func() error { return s.member.Run(ctx) })
 	group.Go(func() error { return s.openOnCommit(ctx) })
 	group.Go(func() error { return transport.RunSessions(ctx, leader, protocol.StoreSessionProcedure, s.newSession) })

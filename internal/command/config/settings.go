@@ -49,12 +49,26 @@ type Membership struct {
 // AddFlags binds m to flags.
 func (m *Membership) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&m.CoordinatorAddresses, "coordinator-addresses", nil, "`HOST:PORT` of each coordinator, separated by commas")
-	flags.StringVar(&m.SecretFile, "secret-file", "", "`file` with the cluster secret, as written by init")
+	AddSecretFileFlag(flags, &m.SecretFile)
+}
+
+// AddSecretFileFlag binds path to --secret-file.
+func AddSecretFileFlag(flags *pflag.FlagSet, path *string) {
+	flags.StringVar(path, "secret-file", "", "`file` with the cluster secret, or for a worker the worker-secret, as written by init")
 	MarkPaths(flags, "secret-file")
 }
 
-// Resolve validates m and returns the credentials that its secret determines.
+// Resolve validates m and returns the credentials of a store, a coordinator or an operator.
 func (m *Membership) Resolve() (*transport.Credentials, error) {
+	credentials, err := m.ResolveAnyRole()
+	if err == nil && credentials.IsWorker() {
+		return nil, fmt.Errorf("--secret-file %s: %w", m.SecretFile, errWorkerSecret)
+	}
+	return credentials, err
+}
+
+// ResolveAnyRole is Resolve, but also accepts a worker's secret.
+func (m *Membership) ResolveAnyRole() (*transport.Credentials, error) {
 	if err := m.checkAddresses(); err != nil {
 		return nil, err
 	}

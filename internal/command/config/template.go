@@ -16,11 +16,8 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// Names of the files that CreateFiles writes.
-const (
-	FileName       = "ledgersync.toml"
-	SecretFileName = "secret"
-)
+// FileName is the name of the configuration file that CreateFiles writes.
+const FileName = "ledgersync.toml"
 
 //go:embed template.toml
 var templateText string
@@ -35,7 +32,7 @@ func formatTOML(value any) (string, error) {
 }
 
 // CreateFiles writes a commented configuration file, with a new node_id and the names of the
-// stores, and a new secret into directory. Settings that node lacks are left as comments. If either file
+// stores, a new secret and its worker's secret into directory. Settings that node lacks are left as comments. If any file
 // exists it writes nothing and fails with fs.ErrExist.
 func CreateFiles(directory string, coordinatorAddresses []string, node Node) error {
 	membership := Membership{CoordinatorAddresses: coordinatorAddresses, SecretFile: SecretFileName}
@@ -70,13 +67,18 @@ func CreateFiles(directory string, coordinatorAddresses []string, node Node) err
 		return err
 	}
 	path := filepath.Join(directory, FileName)
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	for _, path := range []string{path, filepath.Join(directory, WorkerSecretFileName)} {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s: %w", path, fs.ErrExist)
+		}
 	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
 	if err := transport.CreateSecretFile(filepath.Join(directory, SecretFileName)); err != nil {
+		return err
+	}
+	if _, err := UpdateSecretFiles(filepath.Join(directory, SecretFileName), nil); err != nil {
 		return err
 	}
 	return vfs.WritePrivateFile(path, content.Bytes()) // a URL may hold credentials

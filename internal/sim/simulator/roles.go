@@ -43,7 +43,7 @@ func (i *incarnation) runRole(ctx context.Context) error {
 		Name: i.process.Name, Zone: i.process.Zone, Directory: i.process.Directory, FS: i.files, SharesProcess: true,
 		BucketDirectory: i.process.BucketDirectory, MaxBucketCacheBytes: bucketCacheBytes,
 		MemoryBytes:  int64(cmp.Or(i.node.spec.WorkerMemoryMB, defaultWorkerMemoryMB)) << 20,
-		Coordinators: i.node.listAddresses(cluster.RoleCoordinator), Credentials: credentials,
+		Coordinators: i.node.listAddresses(cluster.RoleCoordinator), Credentials: credentials.RestrictToWorker(),
 		Registerer: i.registry, WrapEngine: i.emulation.WrapEngine,
 	})
 }

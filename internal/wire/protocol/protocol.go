@@ -112,6 +112,8 @@ type Settings struct {
 	MetaSources []MirrorConfig
 	// NetworkURLs lists the trusted Stellar RPC endpoints, if any.
 	NetworkURLs []string
+	// CloneSources lists the URLs that a store may read on behalf of a worker. Only stores receive it.
+	CloneSources []string `json:",omitempty"`
 	// TransientTimeout is how long a file may fail without a definite answer
 	// before it counts as having no good copy.
 	TransientTimeout time.Duration

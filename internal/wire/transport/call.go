@@ -47,6 +47,9 @@ func decodeError(err error) error {
 	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeFailedPrecondition {
 		return &RefusedError{Reason: remote.Message()}
 	}
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return &RefusedError{Reason: "a worker's secret does not permit this call; give the cluster secret"}
+	}
 	if _, isForeign := errors.AsType[*tls.CertificateVerificationError](err); isForeign {
 		return fmt.Errorf("the peer has another cluster secret; copy the same secret file to every machine: %w", err)
 	}

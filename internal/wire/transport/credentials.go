@@ -4,44 +4,37 @@
 package transport
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/hex"
-	"encoding/pem"
 	"fmt"
-	"io/fs"
 	"math/big"
 	"net"
-	"os"
+	"slices"
 	"time"
 
 	"ledgersync/internal/platform/dial"
-	"ledgersync/internal/platform/textfile"
-	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/platform/reload"
 )
 
-// ServerName is the name in the certificate of every process. Possession of the
-// secret authenticates a peer; its address does not.
+// ServerName is the name in the certificate of every member. Possession of a
+// key authenticates a peer; its address does not.
 const ServerName = "ledgersync"
 
-const secretBytes = 32
-
-// Credentials is the certificate and key that a cluster secret determines.
+// Credentials is the keys and certificates of a secret file.
 type Credentials struct {
-	// CertificatePEM is both the authority and the certificate of every process.
-	CertificatePEM []byte
-	KeyPEM         []byte
+	identities []identity // one for each secret
+	dial       dial.Func  // nil outside a simulation
+}
 
-	certificate tls.Certificate
-	authority   *x509.CertPool
-	dial        dial.Func // nil outside a simulation
+// identity is the keys of one secret, with their self-signed certificates.
+type identity struct {
+	keySet
+	// memberCertificate is nil for a worker.
+	memberCertificate, workerCertificate *tls.Certificate
 }
 
 // WithDialer returns a copy of c whose clients connect with connect instead of the operating system.
@@ -51,6 +44,26 @@ func (c *Credentials) WithDialer(connect dial.Func) *Credentials {
 	return &result
 }
 
+// RestrictToWorker returns a copy of c without the members' keys.
+func (c *Credentials) RestrictToWorker() *Credentials {
+	result := &Credentials{identities: slices.Clone(c.identities), dial: c.dial}
+	for index := range result.identities {
+		result.identities[index].memberKey, result.identities[index].memberCertificate = nil, nil
+	}
+	return result
+}
+
+// IsWorker reports whether c can act only as a worker.
+func (c *Credentials) IsWorker() bool { return c.identities[0].memberKey == nil }
+
+// ListSecretIDs returns a public name of each secret, which a cluster secret and its worker's secret share.
+func (c *Credentials) ListSecretIDs() (ids []string) {
+	for _, identity := range c.identities {
+		ids = append(ids, identity.getID())
+	}
+	return ids
+}
+
 func (c *Credentials) connect(ctx context.Context, network, address string) (net.Conn, error) {
 	if c.dial != nil {
 		ctx = dial.WithFunc(ctx, c.dial)
@@ -58,25 +71,9 @@ func (c *Credentials) connect(ctx context.Context, network, address string) (net
 	return dial.Connect(ctx, network, address, dialTimeout)
 }
 
-// GenerateSecret returns the content of a new secret file.
-func GenerateSecret() []byte {
-	secret := make([]byte, secretBytes)
-	_, _ = rand.Read(secret) // never fails
-	return append(hex.AppendEncode(nil, secret), '\n')
-}
-
-// CreateSecretFile durably writes a new secret to path with mode 0600. After a
-// crash, path is complete or absent. It fails with fs.ErrExist if path exists.
-func CreateSecretFile(path string) error {
-	if _, err := os.Lstat(path); err == nil {
-		return &fs.PathError{Op: "create secret", Path: path, Err: fs.ErrExist}
-	}
-	return vfs.WritePrivateFile(path, GenerateSecret())
-}
-
 // LoadCredentials derives credentials from the secret file at path.
 func LoadCredentials(path string) (*Credentials, error) {
-	content, err := os.ReadFile(path)
+	content, err := reload.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read secret: %w", err)
 	}
@@ -89,24 +86,32 @@ func LoadCredentials(path string) (*Credentials, error) {
 
 // DeriveCredentials derives credentials from the content of a secret file.
 func DeriveCredentials(content []byte) (*Credentials, error) {
-	content, err := textfile.Decode(content)
+	keySets, err := parseSecretFile(content)
 	if err != nil {
 		return nil, err
 	}
-	secret, err := hex.AppendDecode(nil, bytes.TrimSpace(content))
-	if err != nil || len(secret) != secretBytes {
-		return nil, fmt.Errorf("expected %d hex digits, as written by ledgersync init", 2*secretBytes)
+	credentials := new(Credentials)
+	for _, keys := range keySets {
+		added := identity{keySet: keys}
+		if added.workerCertificate, err = createCertificate(keys.workerKey, "worker-"+keys.getID()); err != nil {
+			return nil, err
+		}
+		if keys.memberKey != nil {
+			if added.memberCertificate, err = createCertificate(keys.memberKey, ServerName); err != nil {
+				return nil, err
+			}
+		}
+		credentials.identities = append(credentials.identities, added)
 	}
-	seed, err := hkdf.Key(sha256.New, secret, nil, "ledgersync tls key", ed25519.SeedSize)
-	if err != nil {
-		return nil, err
-	}
-	key := ed25519.NewKeyFromSeed(seed)
+	return credentials, nil
+}
+
+func createCertificate(key ed25519.PrivateKey, name string) (*tls.Certificate, error) {
 	// The validity period is unbounded so that a skewed clock cannot split the cluster.
 	template := &x509.Certificate{
 		SerialNumber:          big.NewInt(1),
-		Subject:               pkix.Name{CommonName: ServerName},
-		DNSNames:              []string{ServerName},
+		Subject:               pkix.Name{CommonName: name},
+		DNSNames:              []string{name},
 		NotBefore:             time.Unix(0, 0),
 		NotAfter:              time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
 		KeyUsage:              x509.KeyUsageDigitalSignature | x509.KeyUsageCertSign,
@@ -118,30 +123,6 @@ func DeriveCredentials(content []byte) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return nil, err
-	}
-	credentials := &Credentials{
-		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
-		KeyPEM:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
-		authority:      x509.NewCertPool(),
-	}
-	credentials.authority.AppendCertsFromPEM(credentials.CertificatePEM)
-	credentials.certificate, err = tls.X509KeyPair(credentials.CertificatePEM, credentials.KeyPEM)
-	return credentials, err
-}
-
-// NewTLSConfig returns a configuration, for a client or a server, that accepts
-// only peers with the same secret.
-func (c *Credentials) NewTLSConfig() *tls.Config {
-	return &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{c.certificate},
-		RootCAs:                     c.authority,
-		ServerName:                  ServerName,
-		ClientCAs:                   c.authority,
-		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		DynamicRecordSizingDisabled: true,
-	}
+	leaf, err := x509.ParseCertificate(certificateDER)
+	return &tls.Certificate{Certificate: [][]byte{certificateDER}, PrivateKey: key, Leaf: leaf}, err
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 )
 
@@ -14,7 +15,7 @@ func FuzzDeriveCredentials(f *testing.F) {
 			return
 		}
 		actual, err := DeriveCredentials(append(bytes.Clone(content), '\n'))
-		if err != nil || !bytes.Equal(expected.KeyPEM, actual.KeyPEM) || !bytes.Equal(expected.CertificatePEM, actual.CertificatePEM) {
+		if err != nil || !reflect.DeepEqual(expected, actual) {
 			t.Errorf("expected the same credentials with a trailing newline, actual others or %v", err)
 		}
 	})

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net"
@@ -24,11 +25,15 @@ var pingConfig = http.HTTP2Config{SendPingTimeout: leaderSilenceTimeout, PingTim
 
 // Serve serves handler with mutual TLS, over HTTP/1.1 and HTTP/2, until ctx
 // ends. It then closes the listener and every connection, and returns nil.
-func Serve(ctx context.Context, listener net.Listener, credentials *Credentials, handler http.Handler) error {
+// A worker may call only the routes that match workerPatterns, which are patterns of http.ServeMux.
+func Serve(ctx context.Context, listener net.Listener, credentials *Credentials, handler http.Handler, workerPatterns ...string) error {
+	if credentials.IsWorker() {
+		return errors.Join(errors.New("a worker's secret cannot serve an internal port"), listener.Close())
+	}
 	http2Config := pingConfig
 	server := &http.Server{
-		Handler:   handler,
-		TLSConfig: credentials.NewTLSConfig(),
+		Handler:   credentials.restrictWorkers(handler, workerPatterns),
+		TLSConfig: credentials.newServerConfig(),
 		BaseContext: func(net.Listener) context.Context {
 			return context.WithValue(context.WithoutCancel(ctx), serverKey{}, ctx)
 		},

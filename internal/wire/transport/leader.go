@@ -12,8 +12,10 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+// AwaitLeadershipProcedure is the procedure of HandleAwaitLeadership.
+const AwaitLeadershipProcedure = "/ledgersync.Coordinator/AwaitLeadership"
+
 const (
-	awaitLeadershipProcedure = "/ledgersync.Coordinator/AwaitLeadership"
 	// pollDuration is how long a coordinator that does not lead holds a poll.
 	pollDuration  = 6 * protocol.HeartbeatInterval
 	retryInterval = protocol.HeartbeatInterval / 10
@@ -38,7 +40,7 @@ type awaitReply struct {
 // HandleAwaitLeadership registers the procedure by which clients find the leader. await returns nil as soon as this
 // coordinator leads. Otherwise it returns an error when ctx ends: a RefusedError if it knows why no coordinator can lead.
 func HandleAwaitLeadership(mux *http.ServeMux, await func(ctx context.Context) error) {
-	HandleCall(mux, awaitLeadershipProcedure, func(ctx context.Context, _ *struct{}) (*awaitReply, error) {
+	HandleCall(mux, AwaitLeadershipProcedure, func(ctx context.Context, _ *struct{}) (*awaitReply, error) {
 		ctx, cancel := context.WithTimeout(ctx, pollDuration)
 		defer cancel()
 		startTime := time.Now()
@@ -134,7 +136,7 @@ func (c *LeaderClient) pollCoordinator(ctx context.Context, address *string, res
 	for delay := retryInterval / 4; ctx.Err() == nil; delay = min(delay+delay/4, 8*retryInterval) {
 		attemptContext, cancel := context.WithTimeout(ctx, maxSilenceTimeout)
 		startTime := time.Now()
-		reply, err := Call[struct{}, awaitReply](attemptContext, c.client, *address, awaitLeadershipProcedure, &struct{}{})
+		reply, err := Call[struct{}, awaitReply](attemptContext, c.client, *address, AwaitLeadershipProcedure, &struct{}{})
 		cancel()
 		result := pollResult{address: address, err: err}
 		switch {
