@@ -79,6 +79,9 @@ func TestKubernetesContainersHaveValidArgumentsProbesAndRequests(t *testing.T) {
 				if arguments := strings.Join(container.Args, " "); strings.Contains(arguments, " --listen=") && !strings.Contains(arguments, " --token-file=") {
 					t.Errorf("%s: expected --token-file beside --listen, actual %s", path, arguments)
 				}
+				if isWorker := container.Args[0] == "worker"; isWorker != strings.Contains(document, "secretName: ledgersync-worker,") {
+					t.Errorf("%s: expected the Secret ledgersync-worker for the workers and no other role", path)
+				}
 				if requests := container.Resources.Requests; container.LivenessProbe == nil || requests["cpu"] == "" || requests["memory"] == "" {
 					t.Errorf("%s: expected a liveness probe and requests of cpu and memory, actual %+v", path, container)
 				}

@@ -190,6 +190,7 @@ func TestWorkerSecretActsAsNoOtherRole(t *testing.T) {
 			requireReply(member, "POST "+procedure, "", refusal)
 		}
 		requireReply(member, "GET /store/segments/1/63", "", refusal)
+		member.waitForOutput(t, `msg="refused a request"`)
 	}
 	requireReply(c.stores[0], "POST "+clonesource.RelayPath, fmt.Sprintf(`{"Location": %q, "Segment": {"first": 1, "last": 63}}`, t.TempDir()),
 		"has not named this location")

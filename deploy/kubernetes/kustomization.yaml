@@ -1,4 +1,4 @@
-# docs/deployment.md creates the namespace and the Secret that these need.
+# docs/deployment.md creates the namespace and the two Secrets that these need.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: ledgersync

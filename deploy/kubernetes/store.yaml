@@ -71,6 +71,7 @@ spec:
             - --advertise=$(POD_NAME).store:7702
             - --listen=:8000
             - --token-file=/etc/ledgersync/token
+            - --access-log=-
             - --zone=$(POD_ZONE)
           env:
             - name: POD_ZONE # Kubernetes 1.35 copies this label from the node; without it, the zone is empty

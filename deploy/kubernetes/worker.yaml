@@ -62,6 +62,6 @@ spec:
             - {name: data, mountPath: /data}
       volumes:
         - name: configuration
-          secret: {secretName: ledgersync, defaultMode: 0440}
+          secret: {secretName: ledgersync-worker, defaultMode: 0440} # its key "secret" is worker-secret
         - name: data
           emptyDir: {}

@@ -18,6 +18,8 @@ var workerRoutes = []string{
 	"PUT " + storeclient.ObjectsPath + "/{id}",
 	"GET " + storeclient.ObjectsPath + "/{id}/" + storeclient.OffsetParameter,
 	"POST " + storeclient.ObjectsPath + "/{id}",
+	"POST " + storeclient.ObjectsPath + "/{id}" + storeclient.RaceSuffix,
+	"GET " + storeclient.ObjectsPath + "/{id}" + storeclient.ProgressSuffix,
 	"GET " + storeclient.BucketsPath + "/{hash}",
 	"POST " + storeclient.BucketsPath + "/{hash}",
 	"GET " + storeclient.MetaPath + "/{first}/{last}",

@@ -8,9 +8,13 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // This file authenticates peers. A peer is known by its public key, whose possession the handshake proves, and by nothing
@@ -101,8 +105,10 @@ func (c *Credentials) restrictWorkers(handler http.Handler, workerPatterns []str
 	for _, pattern := range workerPatterns {
 		workerRoutes.Handle(pattern, handler)
 	}
+	warnings := rate.Sometimes{Interval: time.Second}
 	workerRoutes.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		message := fmt.Sprintf("a worker's secret does not permit %.20s %.200q", request.Method, request.URL.Path)
+		warnings.Do(func() { slog.Warn("refused a request", "client", request.RemoteAddr, "cause", message) })
 		http.Error(writer, message, http.StatusForbidden)
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
