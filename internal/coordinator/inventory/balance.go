@@ -100,9 +100,9 @@ func (p *planner) assignGroup(segment *Segment, canReceive func(*Store) bool) {
 	if segment.group != nil && segment.group.canJoin(segment, canReceive) {
 		return
 	}
-	segment.setGroup(nil)
+	p.setGroup(segment, nil)
 	if held := segment.findHeldGroup(); held != nil && held.canJoin(segment, canReceive) {
-		segment.setGroup(held)
+		p.setGroup(segment, held)
 		return
 	}
 	var best *group
@@ -118,7 +118,7 @@ func (p *planner) assignGroup(segment *Segment, canReceive func(*Store) bool) {
 			bestRank = rank
 		}
 	}
-	segment.setGroup(best)
+	p.setGroup(segment, best)
 }
 
 // rankLast is an element of a rank that sorts those with the property after the others.
@@ -277,9 +277,8 @@ func (p *planner) moveSegment(index int, segment *Segment, targets []*group) {
 		}
 	}
 	if best != nil {
-		segment.setGroup(best)
+		p.setGroup(segment, best)
 		p.unsettled.AddInt(index)
-		p.uncounted.AddInt(index)
 		p.planMove(index, segment)
 	}
 }

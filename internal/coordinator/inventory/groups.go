@@ -167,15 +167,13 @@ func (t *Table) rebuildGroups() {
 		for _, segment := range segments {
 			// The shares have changed, so a segment whose copies have not begun chooses again.
 			if g := segment.group; g != nil && (g.stores == nil || !segment.isPlaced() && !g.isCopying(segment)) {
-				segment.setGroup(nil)
+				t.setGroup(segment, nil)
 				segment.hasLostGroup = true
 			}
-			segment.preferHeldGroup()
+			t.preferHeldGroup(segment)
 		}
 	}
 	t.unsettled.AddRange(0, uint64(len(t.ranges)))
-	// A segment that keeps its group is counted differently if that group has become a home group or a temporary one.
-	t.uncounted.AddRange(0, uint64(len(t.ranges)))
 }
 
 // addGroup returns the group of stores, which it takes from previous if it is there.
@@ -196,25 +194,29 @@ func (t *Table) addGroup(key string, stores []*Store, previous map[string]*group
 	return g
 }
 
-// setGroup sets the group in which the segment is or will be. g may be nil.
-func (s *Segment) setGroup(g *group) {
-	if s.group != nil {
-		s.group.load -= s.load
-	}
-	if g != nil {
-		g.load += s.load
-	}
-	s.group = g
-	s.hasLostGroup = false
-}
-
-// preferHeldGroup ends the move or the repair of the segment if another group holds it already.
-func (s *Segment) preferHeldGroup() {
-	if s.isPlaced() {
+// setGroup sets the group in which segment is or will be. g may be nil.
+func (t *Table) setGroup(segment *Segment, g *group) {
+	segment.hasLostGroup = false
+	if segment.group == g {
 		return
 	}
-	if held := s.findHeldGroup(); held != nil {
-		s.setGroup(held)
+	if segment.group != nil {
+		segment.group.load -= segment.load
+	}
+	if g != nil {
+		g.load += segment.load
+	}
+	segment.group = g
+	t.uncounted.AddInt(t.size.Index(segment.Range.First))
+}
+
+// preferHeldGroup ends the move or the repair of segment if another group holds it already.
+func (t *Table) preferHeldGroup(segment *Segment) {
+	if segment.isPlaced() {
+		return
+	}
+	if held := segment.findHeldGroup(); held != nil {
+		t.setGroup(segment, held)
 	}
 }
 

@@ -45,6 +45,15 @@ func (n *testNode) requireSafeDeletions() {
 	}
 }
 
+// requireCurrentCounts compares the incremental counts with those of a scan of all ranges.
+func (n *testNode) requireCurrentCounts() {
+	actual := fmt.Sprint(n.CountPlacement(), n.CountUnderReplicated())
+	n.uncounted.AddRange(0, uint64(len(n.ranges)))
+	if expected := fmt.Sprint(n.CountPlacement(), n.CountUnderReplicated()); expected != actual {
+		n.t.Fatalf("counts: expected %s, actual %s", expected, actual)
+	}
+}
+
 func TestRandomChangesDeleteNoNeededCopyAndEndWithEverySegmentPlaced(t *testing.T) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -56,6 +65,7 @@ func TestRandomChangesDeleteNoNeededCopyAndEndWithEverySegmentPlaced(t *testing.
 				for range random.IntN(30) {
 					n.step()
 					n.requireSafeDeletions()
+					n.requireCurrentCounts()
 				}
 			}
 			n.failing = nil

@@ -305,7 +305,7 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 		t.markChanged(index)
 		// An upload, a returning store or the substitute for a failing one may make the planned copies needless.
 		if !isCopied || !segment.group.hasStore(store) {
-			segment.preferHeldGroup()
+			t.preferHeldGroup(segment)
 		}
 	}
 	return true
@@ -331,7 +331,7 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 		store.fullCount--
 	}
 	if len(segment.holders) == 0 {
-		segment.setGroup(nil)
+		t.setGroup(segment, nil)
 		if t.size.IsFull(ledgers) {
 			t.load -= segment.load
 			t.fullCount--
