@@ -80,6 +80,11 @@ func (r *roster) checkLosses(reports []report) error {
 
 func (r *roster) isLost(key memberKey) bool { return slices.Contains(r.lost, key) }
 
+// hasForgottenMember reports whether a cold start from newest would proceed without a store or a configured coordinator.
+func (r *roster) hasForgottenMember(newest *State) bool {
+	return len(newest.ForgottenStores) > 0 || newest.Position.Generation > 0 && len(newest.Coordinators) < len(r.coordinatorAddresses)
+}
+
 // listStores returns a copy of the stores of newest, with the configured ones that it has never listed.
 func (r *roster) listStores(newest *State) []protocol.StoreMember {
 	record := protocol.Record{Stores: slices.Clone(newest.Record.Stores)}

@@ -110,8 +110,8 @@ func (m *machine) startColdStartIfDue() {
 	if canElectLeader(reports) && m.now.Sub(t.completeTime) < electionAllowance*m.timeout {
 		return
 	}
-	// If every other disk is old, a forgotten store may have returned since. One that runs gets the time to say so.
-	if len(findNewest(reports).ForgottenStores) > 0 && m.now.Sub(t.completeTime) < m.timeout {
+	// If every other disk is old, a forgotten member may have returned since. One that runs gets the time to say so.
+	if t.roster.hasForgottenMember(findNewest(reports)) && m.now.Sub(t.completeTime) < m.timeout {
 		return
 	}
 	// The clock is no part of the proof. It makes this generation exceed those of removed members as well, so that they can return.

@@ -140,6 +140,30 @@ func TestColdStartHearsARunningStoreThatOldDisksHaveForgotten(t *testing.T) {
 	}
 }
 
+func TestColdStartHearsARunningCoordinatorThatOldDisksHaveForgotten(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
+		runCluster(t, 3, 3, func(c *testCluster) {
+			others := c.listOthers("c2")
+			c.kill("c2")
+			time.Sleep(2 * absenceTimeout)
+			oldDisks := map[string]State{}
+			for _, name := range others {
+				oldDisks[name] = c.hosts[name].readDisk()
+			}
+			c.start("c2")
+			c.setWatermark("c0", 9)
+			c.expectWatermark(9, 10*time.Second, "c2")
+			c.kill(others...)
+			for name, state := range oldDisks {
+				c.hosts[name].writeDisk(state)
+			}
+			c.network.AddDelay([]string{"c2"}, others, delay)
+			c.start(others...)
+			c.expectWatermark(9, 10*time.Second, c.listAll()...)
+		})
+	}
+}
+
 // A link may end just after its delayed messages, so that their round trip is the last one of that peer.
 func TestRoundTripOfAPeerThatReappearsIsMeasuredAgain(t *testing.T) {
 	start := time.Now()
