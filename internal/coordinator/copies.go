@@ -21,7 +21,7 @@ func (p *prefix) applyChanges(now time.Time, store *inventory.Store, held []prot
 			case stitched[index].GetSegmentID().Digest != digest:
 				foreign = append(foreign, p.size.Range(index))
 			default:
-				p.addCopy(now, store, protocol.SegmentChange{Receipt: stitched[index], IsMarked: true})
+				p.addCopy(now, store, protocol.SegmentChange{Receipt: stitched[index], IsMarked: true, SizeBytes: run.GetSize(offset)})
 			}
 		}
 	}
@@ -85,6 +85,7 @@ func (p *prefix) addCopy(now time.Time, store *inventory.Store, change protocol.
 	if !change.HasUnknownOrigin {
 		p.table.GetSegment(receipt.Range).HasKnownOrigin = true
 	}
+	p.table.SetSize(receipt.Range, change.SizeBytes)
 	p.table.SetMarked(store, receipt.Range, change.IsMarked)
 }
 

@@ -28,13 +28,18 @@ type balancer struct {
 	idleCount int
 }
 
-// estimateLoad returns a number that is about proportional to the bytes of a segment. A ledger takes about as many as
-// a transaction. receipt may be nil.
-func estimateLoad(ledgers chain.Range, receipt *chain.Receipt) int64 {
-	if receipt == nil {
-		return int64(ledgers.Count())
+// SetSize records the bytes of the segment of ledgers with its objects, which AddCopy must have added.
+// Short segments are small and soon replaced, so they weigh nothing.
+func (t *Table) SetSize(ledgers chain.Range, sizeBytes int64) {
+	segment := t.GetSegment(ledgers)
+	if sizeBytes <= 0 || !t.size.IsFull(ledgers) {
+		return
 	}
-	return int64(ledgers.Count()) + int64(receipt.TransactionCount)
+	t.load += sizeBytes - segment.load
+	if segment.group != nil {
+		segment.group.load += sizeBytes - segment.load
+	}
+	segment.load = sizeBytes
 }
 
 // SetSyncing sets whether workers are uploading history. Moves then leave them most of the stores' bandwidth.
@@ -145,21 +150,27 @@ func (p *planner) planMove(index int, segment *Segment) (isMoving bool) {
 	if segment.group == nil || segment.isPlaced() {
 		return false
 	}
-	if p.isUploaded(index, segment) {
-		for _, store := range segment.group.stores {
-			if !slices.Contains(segment.holders, store) && p.hasMoveSlot(store) && store.canStartCopy(p.now, segment) {
-				p.copies = append(p.copies, p.startCopy(store, segment))
-			}
-		}
+	// The stores of the group copy it one after another, so that a later one can take it from an earlier one.
+	// Otherwise the links of a few full stores would carry every copy to many new ones.
+	if !p.isUploaded(index, segment) || segment.group.isCopying(segment) {
+		return true
+	}
+	targets := slices.DeleteFunc(slices.Clone(segment.group.stores), func(store *Store) bool {
+		return slices.Contains(segment.holders, store) || !p.hasMoveSlot(len(store.copies)) || !store.canStartCopy(p.now, segment)
+	})
+	if len(targets) > 0 {
+		idlest := slices.MinFunc(targets, func(a, b *Store) int { return cmp.Compare(len(a.copies), len(b.copies)) })
+		p.copies = append(p.copies, p.startCopy(idlest, segment))
 	}
 	return true
 }
 
-func (p *planner) hasMoveSlot(store *Store) bool {
+// hasMoveSlot reports whether a move may start beside copyCount copies in flight.
+func (p *planner) hasMoveSlot(copyCount int) bool {
 	if p.isSyncing {
-		return len(store.copies) < maxMovesInFlightSyncing
+		return copyCount < maxMovesInFlightSyncing
 	}
-	return len(store.copies) < maxMovesInFlight
+	return copyCount < maxMovesInFlight
 }
 
 // isUnbalanced reports whether a store is far from its share. Uploads spread unevenly, since a slow store gets fewer.
@@ -270,7 +281,12 @@ func (p *planner) moveSegment(index int, segment *Segment, targets []*group) {
 	}
 	var best *group
 	for _, target := range targets {
-		isFree := target.canJoin(segment, func(store *Store) bool { return p.hasMoveSlot(store) && p.hasSpareSpace(store) })
+		// The stores that lack it share their slots, since each of their copies is followed by one to the others.
+		copyCount := 0
+		isFree := target.canJoin(segment, func(store *Store) bool {
+			copyCount += len(store.copies)
+			return p.hasMoveSlot(copyCount) && p.hasSpareSpace(store)
+		})
 		isEligible := isFree && p.isWorthMoving(segment.group, target, float64(segment.load))
 		if isEligible && (best == nil || p.computeExcess(target) < p.computeExcess(best)) {
 			best = target

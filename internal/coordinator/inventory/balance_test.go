@@ -22,9 +22,9 @@ type testNode struct {
 	// capacities holds the size of each store's disk in segments.
 	capacities map[*Store]int
 	failing    *Store
-	// getTransactionCount, unless it is nil, gives the size of the segment with an index.
-	getTransactionCount func(index int) int
-	pending             []Action
+	// getSize, unless it is nil, gives the bytes of the segment with an index.
+	getSize func(index int) int
+	pending []Action
 	// copyCount counts the copies that have succeeded, and attemptCount all.
 	copyCount, attemptCount int
 	// maxReceiverCount is the most stores that have copied in one step.
@@ -70,12 +70,11 @@ func (n *testNode) upload(count int) {
 
 func (n *testNode) addSegment(holders ...*Store) {
 	ledgers := n.size.Range(len(n.ranges))
-	receipt := &chain.Receipt{Range: ledgers}
-	if n.getTransactionCount != nil {
-		receipt.TransactionCount = uint64(n.getTransactionCount(len(n.ranges)))
-	}
 	for _, store := range holders {
-		n.AddCopy(startTime, store, ledgers, receipt)
+		n.AddCopy(startTime, store, ledgers, &chain.Receipt{Range: ledgers})
+	}
+	if n.getSize != nil {
+		n.SetSize(ledgers, int64(n.getSize(len(n.ranges)-1)))
 	}
 	n.SetReported(ledgers.Last)
 	n.reportUsage()
@@ -179,7 +178,7 @@ func TestAddedStoresFillAtOnceFromEveryPartOfHistory(t *testing.T) {
 
 func TestStoresThatAreAddedInTurnGetEqualBytesWithoutRepeatedMoves(t *testing.T) {
 	n := newTestNode(t, 4, 3)
-	n.getTransactionCount = func(index int) int { return index * index }
+	n.getSize = func(index int) int { return 256 + index*index }
 	n.upload(800)
 	for range 8 {
 		n.addStores(1, 1e6)
@@ -201,6 +200,34 @@ func TestStoresThatAreAddedInTurnGetEqualBytesWithoutRepeatedMoves(t *testing.T)
 	}
 	if minCount := 2 * 800 * 8 / 12; n.copyCount > minCount*5/4 {
 		t.Errorf("copies: expected about %d, actual %d", minCount, n.copyCount)
+	}
+}
+
+// Each addition is a plan of its own, and its copies have begun before the next.
+func TestStoresThatAreAddedInTurnFillWithoutMovesBetweenTheOldOnes(t *testing.T) {
+	const segmentCount = 1200
+	n := newTestNode(t, 4, 3)
+	n.upload(segmentCount)
+	n.settle()
+	for range 8 {
+		n.addStores(1, 1e6)
+		n.step()
+	}
+	var sentCount, receivedCount int // by the old stores
+	for range 1000 {
+		for _, action := range slices.DeleteFunc(slices.Clone(n.pending), func(action Action) bool { return action.Kind != Copy }) {
+			if slices.ContainsFunc(n.stores[:4], func(store *Store) bool { return store.Member == action.Sources[0] }) {
+				sentCount++
+			}
+			if slices.Contains(n.stores[:4], action.Store) {
+				receivedCount++
+			}
+		}
+		n.step()
+	}
+	n.requirePlaced(n.stores...)
+	if minCount := 2 * segmentCount * 8 / 12; sentCount > minCount*7/8 || receivedCount > minCount/20 {
+		t.Errorf("the old stores sent %d copies and received %d, expected clearly fewer than %d, and about 0", sentCount, receivedCount, minCount)
 	}
 }
 

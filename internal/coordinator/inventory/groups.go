@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"ledgersync/internal/coordinator/placement"
 	"ledgersync/internal/wire/protocol"
 )
@@ -77,7 +79,7 @@ func (t *Table) updateGroups() {
 	// The capacity of an Unknown store is not known, so the groups of the last leader stand.
 	hasHomeChanged := !t.HasUnknownStore() && !t.home.hasInput(homeStores, t.replicas)
 	if hasHomeChanged {
-		t.home = groupPlan{homeStores, t.replicas, placement.PlanGroups(homeStores, t.replicas, t.home.groups)}
+		t.home = groupPlan{homeStores, t.replicas, t.planHomeGroups(homeStores)}
 	}
 	writableStores := t.listPlacementStores((*Store).isWritable)
 	if !hasHomeChanged && !t.hasStoreListChanged && t.upload.hasInput(writableStores, t.replicas) {
@@ -89,6 +91,37 @@ func (t *Table) updateGroups() {
 		t.upload = groupPlan{writableStores, t.replicas, placement.PlanGroups(writableStores, t.replicas, t.home.groups)}
 	}
 	t.rebuildGroups()
+}
+
+// planHomeGroups derives groups from the present ones, and from those that the latest changes of the stores started from. It
+// returns the ones that move fewer segments. Stores that come or go in quick succession thus get the groups of a single change.
+func (t *Table) planHomeGroups(stores []placement.Store) []placement.Group {
+	planned := placement.PlanGroups(stores, t.replicas, t.home.groups)
+	if t.baseGroups != nil {
+		if direct := placement.PlanGroups(stores, t.replicas, t.baseGroups); t.countHeld(direct) >= t.countHeld(planned) {
+			return direct
+		}
+	}
+	t.baseGroups = t.home.groups
+	return planned
+}
+
+// countHeld returns the number of aligned ranges that groups hold already, each up to its share.
+func (t *Table) countHeld(groups []placement.Group) (count int) {
+	totalWeight := 0
+	for _, g := range groups {
+		totalWeight += g.Weight
+	}
+	for _, g := range groups {
+		var indexes []*roaring.Bitmap
+		for _, store := range t.stores {
+			if slices.Contains(g.Names, store.Name) {
+				indexes = append(indexes, &store.indexes)
+			}
+		}
+		count += min(int(roaring.FastAnd(indexes...).GetCardinality()), t.fullCount*g.Weight/totalWeight)
+	}
+	return count
 }
 
 func (p *groupPlan) hasInput(stores []placement.Store, replicas int) bool {

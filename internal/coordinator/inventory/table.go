@@ -10,6 +10,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"ledgersync/internal/coordinator/placement"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -85,7 +86,7 @@ type Segment struct {
 	group *group
 	// hasLostGroup is true from the dissolution of group until the segment is given another.
 	hasLostGroup bool
-	// load is that of estimateLoad, or 0 for a short segment.
+	// load is the bytes of SetSize, or 1 until then. It is 0 for a short segment.
 	load      int64
 	holders   []*Store
 	unmarked  []*Store // the holders that wait for MarkStitched
@@ -112,6 +113,8 @@ type Table struct {
 
 	// home is planned for the stores that are expected to stay, and upload from it for those that are writable now.
 	home, upload groupPlan
+	// baseGroups is an earlier value of home.groups, from which the present one is derived. See planHomeGroups.
+	baseGroups []placement.Group
 	// groups holds those of both plans, and groupsByKey the same by their stores' names.
 	groups              []*group
 	groupsByKey         map[string]*group
@@ -273,7 +276,7 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 		added := &Segment{Range: ledgers, addedTime: now}
 		t.ranges[index] = slices.Insert(t.ranges[index], offset, added)
 		if t.size.IsFull(ledgers) {
-			added.load = estimateLoad(ledgers, receipt)
+			added.load = 1
 			t.load += added.load
 			t.fullCount++
 		}

@@ -218,12 +218,10 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 		hello, answers, prepared = nil, nil, 0
 		for ; inventory != nil && sentCount < len(s.indexes) && len(report.Changes) < protocol.MaxBatchItems; sentCount++ {
 			if ledgers := segmentSize.Range(s.indexes[sentCount]); !isComplete && ledgers.Last < inventory.ReceiptsFrom {
-				report.Held = append(
-					report.Held,
-					protocol.HeldRun{First: ledgers.First, Digests: []uint64{newReceipt(s.indexes[sentCount]).GetSegmentID().Digest}},
-				)
+				digest := newReceipt(s.indexes[sentCount]).GetSegmentID().Digest
+				report.Held = append(report.Held, protocol.HeldRun{First: ledgers.First, Digests: []uint64{digest}, Sizes: []int64{segmentBytes}})
 			} else {
-				change := protocol.SegmentChange{Receipt: newReceipt(s.indexes[sentCount]), IsMarked: s.isMarked[ledgers]}
+				change := protocol.SegmentChange{Receipt: newReceipt(s.indexes[sentCount]), SizeBytes: segmentBytes, IsMarked: s.isMarked[ledgers]}
 				report.Changes = append(report.Changes, change)
 			}
 		}

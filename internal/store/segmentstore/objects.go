@@ -53,6 +53,8 @@ type objectTable struct {
 	mutex       sync.Mutex
 	sizes       map[segment.ObjectID]int64
 	storedBytes int64
+	// checkpointBytes holds the sum of sizes for each segment.ObjectID.Checkpoint.
+	checkpointBytes map[chain.Sequence]int64
 	// useTimes holds when each object or part was last written or asked for by a sender, or else found.
 	useTimes map[segment.ObjectID]time.Time
 	writing  map[objectFile]chan struct{} // closed when the transfer that has a part open ends
@@ -66,6 +68,7 @@ func (s *Store) getObjectPath(name string) string {
 func (s *Store) loadObjects() error {
 	t := &s.objects
 	t.sizes, t.useTimes, t.writing = map[segment.ObjectID]int64{}, map[segment.ObjectID]time.Time{}, map[objectFile]chan struct{}{}
+	t.checkpointBytes = map[chain.Sequence]int64{}
 	names, err := s.options.FS.List(s.getObjectPath(""))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -84,6 +87,7 @@ func (s *Store) loadObjects() error {
 // setSize records an object, or with size 0 its removal. It requires the mutex.
 func (t *objectTable) setSize(id segment.ObjectID, sizeBytes int64) {
 	t.storedBytes += sizeBytes - t.sizes[id]
+	t.checkpointBytes[id.Checkpoint] += sizeBytes - t.sizes[id]
 	if t.sizes[id] = sizeBytes; sizeBytes == 0 {
 		delete(t.sizes, id)
 	}

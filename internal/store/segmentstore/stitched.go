@@ -68,7 +68,20 @@ func (s *Store) FlushMarks() error {
 
 // describeAddition returns the report of held, whose receipt is given.
 func (s *Store) describeAddition(held *entry, receipt *chain.Receipt) protocol.SegmentChange {
-	return protocol.SegmentChange{Receipt: receipt, IsMarked: held.isStitched.Load(), HasUnknownOrigin: s.hasUnknownOrigin(held)}
+	return protocol.SegmentChange{
+		Receipt: receipt, SizeBytes: s.measureEntry(held), IsMarked: held.isStitched.Load(), HasUnknownOrigin: s.hasUnknownOrigin(held),
+	}
+}
+
+// measureEntry returns the bytes of a segment's file and its objects.
+func (s *Store) measureEntry(held *entry) int64 {
+	s.objects.mutex.Lock()
+	defer s.objects.mutex.Unlock()
+	sizeBytes := held.sizeBytes
+	for checkpoint := held.id.Range.First.Checkpoint(); checkpoint <= held.id.Range.Last; checkpoint += chain.CheckpointLedgers {
+		sizeBytes += s.objects.checkpointBytes[checkpoint]
+	}
+	return sizeBytes
 }
 
 // loadMarks marks the stitched ones of files, the segments in the directory. Those that the log lacks, as after

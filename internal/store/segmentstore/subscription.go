@@ -90,7 +90,7 @@ func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[Inve
 			}
 		}
 		for batch := range slices.Chunk(named, protocol.MaxBatchItems) {
-			if !yield(InventoryBatch{Held: groupRuns(batch)}, nil) {
+			if !yield(InventoryBatch{Held: u.store.groupRuns(batch)}, nil) {
 				return
 			}
 		}
@@ -104,13 +104,14 @@ func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[Inve
 }
 
 // groupRuns describes entries, which are full segments in ascending order.
-func groupRuns(entries []*entry) (runs []protocol.HeldRun) {
+func (s *Store) groupRuns(entries []*entry) (runs []protocol.HeldRun) {
 	for i, held := range entries {
 		if i == 0 || entries[i-1].id.Range.Last+1 != held.id.Range.First {
 			runs = append(runs, protocol.HeldRun{First: held.id.Range.First})
 		}
 		run := &runs[len(runs)-1]
 		run.Digests = append(run.Digests, held.id.Digest)
+		run.Sizes = append(run.Sizes, s.measureEntry(held))
 	}
 	return runs
 }

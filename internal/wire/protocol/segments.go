@@ -6,6 +6,15 @@ import "ledgersync/internal/stellar/chain"
 type HeldRun struct {
 	First   chain.Sequence
 	Digests []uint64 // chain.SegmentID.Digest of each
+	Sizes   []int64  // SegmentChange.SizeBytes of each
+}
+
+// GetSize returns the element of Sizes at offset, or 0 if it has none.
+func (r *HeldRun) GetSize(offset int) int64 {
+	if offset >= len(r.Sizes) {
+		return 0
+	}
+	return r.Sizes[offset]
 }
 
 // LedgerQuery asks for the hashes of one ledger within a segment.

@@ -90,6 +90,8 @@ type StoreWaits struct {
 type SegmentChange struct {
 	Receipt *chain.Receipt
 	Removed chain.Range
+	// SizeBytes is that of the added segment's file and its objects.
+	SizeBytes int64 `json:",omitempty"`
 	// IsMarked is true if the store has marked the added segment as stitched.
 	IsMarked bool `json:",omitempty"`
 	// HasUnknownOrigin is true if its file has appeared in the store's directory without an upload or a copy.
