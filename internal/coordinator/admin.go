@@ -67,7 +67,8 @@ func (l *leader) checkVotersCanWrite() error {
 	if 2*len(failing) < len(status.Voters) {
 		return nil
 	}
-	return newRefusal("the change is not committed yet, since the disks of the voters %q fail; repair them, and repeat the command", failing)
+	return newRefusal("the change is not committed yet, since the disks of the voters %q fail; repair them, and repeat the command. "+
+		"To replace the only store instead, start another under a new name, add that to store_names, and restart the coordinator", failing)
 }
 
 // planChange returns a refusal, or an error after which the caller tries again.

@@ -161,6 +161,10 @@ class Cluster(Endpoint):
     def add_store(self, name: str) -> None:
         """Makes name a member, adds it to store_names in each copy of the configuration as the command advises, and starts it."""
         require(self.run_admin("store", "add", name).returncode == 0, f"{name} is added")
+        self.start_configured_store(name)
+
+    def start_configured_store(self, name: str) -> None:
+        """Adds name to store_names in each copy of the configuration, and starts it."""
         self.stores.append(name)
         for path in self.config_path.parent.glob("*.toml"):
             path.write_text(re.sub(rf"""(?m)^(store_names = (?!.*["']{name}["']).*)]""", rf'\1, "{name}"]', path.read_text()))
