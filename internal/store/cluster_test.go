@@ -120,6 +120,8 @@ type host struct {
 	dial     dial.Func // nil for that of the operating system
 	// setPaused stops all traffic of listener, as SIGSTOP would.
 	setPaused func(isPaused bool)
+	// addDelay delays what the host sends to other, if both are in memory.
+	addDelay func(other host, delay time.Duration) (remove func())
 }
 
 // runInBubble runs test on virtual time, beside other tests.
@@ -149,7 +151,11 @@ func newMemoryHosts(t testing.TB) func(name string) host {
 		t.Cleanup(client.Kill)
 		listener, err := server.Listen(7000)
 		requireNoError(t, err)
-		return host{listener: listener, dial: client.Dial, setPaused: func(isPaused bool) {
+		addDelay := func(other host, delay time.Duration) func() {
+			otherName, _, _ := strings.Cut(other.listener.Addr().String(), ":")
+			return network.AddDelay([]string{name}, []string{otherName}, delay)
+		}
+		return host{listener: listener, dial: client.Dial, addDelay: addDelay, setPaused: func(isPaused bool) {
 			if isPaused {
 				server.Freeze()
 			} else {

@@ -28,12 +28,7 @@ func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.addCloneRoutes(mux)
 	s.member.RegisterHandler(mux)
-	queries := http.NewServeMux()
-	s.reader.RegisterHandlers(queries)
-	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
-		defer s.credits.takePriorityCredit()()
-		queries.ServeHTTP(response, request)
-	})
+	s.reader.RegisterHandlers(mux)
 	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
 		"PUT " + storeclient.SegmentsPath:                                                    s.admitUpload(s.handleUpload),
 		"GET " + storeclient.SegmentsPath + "/{first}/{last}":                                s.handleSegment,

@@ -25,6 +25,7 @@ type metrics struct {
 	putDuration   prometheus.Histogram
 	scrubPasses   prometheus.Counter
 	bucketQueries prometheus.Counter
+	readWaits     *prometheus.HistogramVec
 	waits         waitMeter
 }
 
@@ -38,6 +39,10 @@ func registerMetrics(s *server) (*metrics, error) {
 			Name: metricPrefix + "receive_duration_seconds", Help: "Time from the first byte of a segment until it is durable and searchable.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
 		}),
+		readWaits: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: metricPrefix + "read_wait_seconds", Help: "Time for which reads wait for the voters, another store or a retry.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+		}, []string{"for"}),
 		bucketQueries: prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "bucket_queries_total", Help: "Batches of lookups in deep buckets that workers have sent."}),
 		scrubPasses:   prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "scrub_passes_total", Help: "Passes of the background scrub."}),
 	}
@@ -53,7 +58,7 @@ func registerMetrics(s *server) (*metrics, error) {
 		})
 	}
 	for _, collector := range []prometheus.Collector{
-		m.puts, m.putBytes, m.putDuration, m.scrubPasses, m.bucketQueries,
+		m.puts, m.putBytes, m.putDuration, m.scrubPasses, m.bucketQueries, m.readWaits,
 		newGauge("bucket_cache_bytes", "Bytes of the buckets that the store holds for workers.", func(*segmentstore.Store) float64 { return float64(s.bucketCache.GetSizeBytes()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "disk_problems_total", Help: "Damaged files and failed writes on the local disk."},
 			func() float64 { return float64(s.problemCount.Load()) }),

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/store/reader"
 )
 
@@ -40,5 +41,34 @@ func TestPausedStoresDelayASearchBriefly(t *testing.T) {
 		stores[2].host.setPaused(false)
 		time.Sleep(100 * time.Millisecond)
 		searchForSeconds(1, reader.ErrNotFound)
+	})
+}
+
+func TestReadsAvoidASlowStoreUntilItRecovers(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newChain(t, 6)
+		_, stores := startReplicatedCluster(t, source)
+		// readForSeconds returns the longest of the searches and excerpts that it starts ten times a second.
+		readForSeconds := func(seconds int) (longest time.Duration) {
+			for count := range 10 * seconds {
+				start := time.Now()
+				_, err := stores[0].reader.FindTransactionUpTo(t.Context(), absentHash, source.GetRange().Last)
+				requireError(t, err, reader.ErrNotFound)
+				_, err = stores[0].reader.ReadExcerpt(t.Context(), segmentSize.Range(count%6).Last, ledgerview.Selection{})
+				requireNoError(t, err)
+				longest = max(longest, time.Since(start))
+				time.Sleep(100 * time.Millisecond)
+			}
+			return longest
+		}
+		const delay = 20 * time.Millisecond // below the hedge delay
+		for _, slow := range []*testStore{stores[1], stores[2], stores[1]} {
+			removeDelay := slow.host.addDelay(stores[0].host, delay)
+			readForSeconds(10)
+			if longest := readForSeconds(10); longest >= delay {
+				t.Errorf("%s replies %v late: expected faster reads, actual up to %v", slow.Name, delay, longest)
+			}
+			removeDelay()
+		}
 	})
 }

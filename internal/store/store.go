@@ -242,7 +242,10 @@ func openServer(ctx context.Context, options Options, directory *nodestate.Direc
 	s.reader = reader.New(reader.Options{
 		NodeID: options.NodeID, Name: options.Name, Credentials: options.Credentials, Leader: leader, Group: s.member,
 		FS: options.FS, Directory: options.Directory, State: directory, Digests: s.digests, CheckCache: s.bucketCache.Scrub,
-		PeerMemoryBytes: options.RequestMemoryBytes, CacheBytes: options.CacheBytes,
+		PeerMemoryBytes: options.RequestMemoryBytes, CacheBytes: options.CacheBytes, TakeCredit: s.credits.takePriorityCredit,
+		ObserveWait: func(kind reader.Wait, duration time.Duration) {
+			s.metrics.readWaits.WithLabelValues(string(kind)).Observe(duration.Seconds())
+		},
 	})
 	var err error
 	s.metrics, err = registerMetrics(s)

@@ -6,9 +6,11 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"ledgersync/internal/store/reader"
 	"ledgersync/internal/wire/storeclient"
 )
 
@@ -69,5 +71,29 @@ func TestBacklogIsTheMeanAgeOfUnfinishedUploads(t *testing.T) {
 		cancel()
 		uploads.Wait()
 		requireBacklog("no uploads", 0)
+	})
+}
+
+func TestIdleConnectionOfAPeerTakesNoCredit(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source := newChain(t, 6)
+		cluster, stores := startReplicatedCluster(t, source)
+		_, err := stores[0].reader.FindTransactionUpTo(t.Context(), absentHash, source.GetRange().Last) // connects to both peers
+		requireError(t, err, reader.ErrNotFound)
+		ctx, cancel := context.WithCancel(t.Context())
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		defer cancel()
+		var grantCount atomic.Int64
+		expected := 4 * runtime.GOMAXPROCS(0) // all the credit
+		for range expected {
+			uploads.Go(func() {
+				_ = cluster.client.UploadSegment(ctx, stores[1].Address, pausedContent{ctx}, 1<<30, func() { grantCount.Add(1) })
+			})
+		}
+		time.Sleep(storeclient.DefaultStallTimeout / 4) // No paused upload has returned its credit yet.
+		if actual := grantCount.Load(); actual != int64(expected) {
+			t.Errorf("uploads with credit: expected %d, actual %d", expected, actual)
+		}
 	})
 }

@@ -115,6 +115,11 @@ func WithSuspension(ctx context.Context, suspend func() (resume func())) context
 	return context.WithValue(ctx, suspensionKey{}, suspend)
 }
 
+// WithoutSuspension returns a context for which Suspend has no effect, for a wait beside which the request goes on.
+func WithoutSuspension(ctx context.Context) context.Context {
+	return context.WithValue(ctx, suspensionKey{}, nil)
+}
+
 // Suspend starts a wait whose length does not depend on the load, such as one for a quorum. The request of ctx
 // may meanwhile give its resources to others. The caller must call resume once, which may wait for them.
 func Suspend(ctx context.Context) (resume func()) {

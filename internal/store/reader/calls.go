@@ -106,6 +106,7 @@ func (o operation[Request, Reply]) servePeer(ctx context.Context, r *Reader, env
 	if err := (transport.Codec{}).Unmarshal(envelope.Request, request); err != nil {
 		return nil, err
 	}
+	defer r.options.TakeCredit()()
 	endRead, err := r.reservePeerMemory(ctx, local, request)
 	if err != nil {
 		return nil, err
@@ -142,6 +143,7 @@ type peerCalls[Reply any] struct {
 	procedure string
 	ctx       context.Context
 	cancel    context.CancelFunc
+	latency   *latencyEstimate // of calls of this size
 
 	deadline time.Time
 	timer    *time.Timer // fires at deadline, and each silenceCheckInterval before
@@ -167,9 +169,11 @@ func (o operation[Request, Reply]) prepareCalls(r *Reader, local *localStore, de
 	calls := &peerCalls[Reply]{
 		reader: r, local: local, envelope: o.newEnvelope(r, local, request),
 		deadline: deadline, timer: time.NewTimer(min(time.Until(deadline), silenceCheckInterval)),
-		arrivals: make(chan arrival[Reply], peerCount),
+		arrivals: make(chan arrival[Reply], peerCount), latency: &r.smallCallLatency,
 	}
+	r.hasCalledPeers.Store(true)
 	if !isPipelined(request) {
+		calls.latency = &r.largeCallLatency
 		calls.procedure = o.getProcedure()
 		calls.ctx, calls.cancel = context.WithCancel(context.Background())
 	}
@@ -212,7 +216,10 @@ func (c *peerCalls[Reply]) start(targets []*peer) {
 	startTime := time.Now()
 	for _, target := range targets {
 		if c.procedure != "" {
-			go func() { c.arrivals <- requestReply[Reply](c.ctx, c.reader, target, c.procedure, c.envelope) }()
+			go func() {
+				c.arrivals <- requestReply[Reply](c.ctx, c.reader, target, c.procedure, c.envelope)
+				c.reader.options.ObserveWait(WaitLargeCall, time.Since(startTime))
+			}()
 			continue
 		}
 		envelope, covered := target.addressTo(c.envelope)
@@ -221,6 +228,9 @@ func (c *peerCalls[Reply]) start(targets []*peer) {
 			if err != nil {
 				target.markFailed()
 			}
+			// This also runs for a reply that another peer has overtaken, which nothing receives.
+			target.latency.addSample(startTime)
+			c.reader.options.ObserveWait(WaitSmallCall, time.Since(startTime))
 			c.arrivals <- arrival[Reply]{peer: target, covered: covered, startTime: startTime, encoded: reply, err: err}
 		})
 	}
@@ -232,7 +242,7 @@ func (c *peerCalls[Reply]) receive(ctx context.Context, hedgeTimeout <-chan time
 		select {
 		case result := <-c.arrivals:
 			if result.err == nil {
-				c.reader.latency.addSample(time.Since(result.startTime))
+				c.latency.addSample(time.Since(result.startTime))
 			}
 			c.pending = slices.DeleteFunc(c.pending, func(p *peer) bool { return p == result.peer })
 			return result.getOutcome(c.local), true

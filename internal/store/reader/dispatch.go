@@ -62,7 +62,9 @@ func (r *Reader) runAttempts(ctx context.Context, attempt func(local *localStore
 			break
 		}
 		previousErr = err
-		time.Sleep(retryDelays[min(retryCount, len(retryDelays)-1)])
+		delay := retryDelays[min(retryCount, len(retryDelays)-1)]
+		time.Sleep(delay)
+		r.options.ObserveWait(WaitRetry, delay)
 		err = attempt(local, start.Add(readTimeout))
 	}
 	if err != nil {
@@ -104,8 +106,8 @@ func (o operation[Request, Reply]) route(ctx context.Context, r *Reader, sequenc
 }
 
 // planStages returns each healthy peer that is known to hold sequence as a stage
-// of its own, and then all the others as one. The order depends on sequence, so
-// that replicas share the load and each caches different ledgers.
+// of its own, and then all the others as one. Unless one is much faster, the order
+// depends on sequence, so that replicas share the load and each caches different ledgers.
 func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
 	var stages [][]*peer
 	var others []*peer
@@ -118,6 +120,12 @@ func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
 	}
 	if len(stages) > 1 {
 		first := sequence.CheckpointIndex() % len(stages)
+		lowestCost := stages[first][0].latency.computeCost(0)
+		for i, stage := range stages {
+			if cost := stage[0].latency.computeCost(1); cost < lowestCost {
+				first, lowestCost = i, cost
+			}
+		}
 		stages[0], stages[first] = stages[first], stages[0]
 	}
 	if len(others) > 0 {
@@ -136,7 +144,7 @@ func (c *peerCalls[Reply]) hedge(ctx context.Context, stages [][]*peer) (_ *Repl
 			startedCount++
 		}
 		if startedCount < len(stages) {
-			hedgeTimeout = time.After(c.reader.latency.getHedgeDelay())
+			hedgeTimeout = time.After(c.latency.getHedgeDelay())
 		}
 		switch result, isReceived := c.receive(ctx, hedgeTimeout); {
 		case isReceived && result.err == nil:
@@ -214,7 +222,7 @@ func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, loca
 	planned, others := r.splitPeers(local, own.coverage, s.required)
 	calls := s.prepareCalls(r, local, deadline, len(planned)+len(others), s.request)
 	defer calls.finish()
-	hedge := time.NewTimer(r.latency.getHedgeDelay())
+	hedge := time.NewTimer(calls.latency.getHedgeDelay())
 	defer hedge.Stop()
 	hedgeTimeout := hedge.C
 	var slowPeers []*peer // those that were pending when the hedge started
@@ -232,7 +240,7 @@ func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, loca
 		if result, isReceived := calls.receive(ctx, hedgeTimeout); !isReceived {
 			slowPeers = slices.Clone(calls.pending)
 		} else if s.addOutcome(result); len(others) > 0 {
-			hedge.Reset(r.latency.getHedgeDelay())
+			hedge.Reset(calls.latency.getHedgeDelay())
 		}
 	}
 	return s.finish(ctx, r, local, slices.DeleteFunc(slowPeers, func(p *peer) bool { return !slices.Contains(calls.pending, p) }))

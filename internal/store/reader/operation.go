@@ -68,6 +68,7 @@ type peer struct {
 	// failedAt is when it last failed or was overtaken by a hedged request.
 	failedAt atomic.Pointer[time.Time]
 	probe    atomic.Pointer[probeResult]
+	latency  peerLatency
 }
 
 // SetStores sets the members of the cluster, which may include this store.

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -53,12 +54,12 @@ func (r *Reader) splitPeers(local *localStore, own *storeCoverage, required chai
 }
 
 // selectCover returns healthy peers, none of which is redundant, that with own cover what all healthy peers do. own may be nil.
-// The order in which it drops peers depends on storeName, so that the replicas share the searches of different stores.
+// It drops slow peers first. Among similar ones the order depends on storeName, so that replicas share the searches of different stores.
 func selectCover(own *storeCoverage, peers []*peer, storeName string, size chain.SegmentSize) (selected []*peer) {
 	type candidate struct {
 		*peer
 		parts []*coverage
-		rank  uint64
+		cost  float64
 	}
 	var candidates []candidate
 	var counts copyCounts
@@ -71,11 +72,12 @@ func selectCover(own *storeCoverage, peers []*peer, storeName string, size chain
 		case covered == nil:
 			selected = append(selected, current)
 		default:
-			candidates = append(candidates, candidate{current, covered[:index.PartUnstitched], xxhash.Sum64String(storeName + "/" + current.Name)})
+			penalty := float64(xxhash.Sum64String(storeName+"/"+current.Name)) / math.MaxUint64
+			candidates = append(candidates, candidate{current, covered[:index.PartUnstitched], current.latency.computeCost(penalty)})
 			counts.addParts(covered[:index.PartUnstitched], 1)
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.cost, a.cost) })
 	for _, current := range candidates {
 		if counts.addParts(current.parts, -1); !counts.coversParts(current.parts, size) {
 			counts.addParts(current.parts, 1)

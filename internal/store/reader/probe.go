@@ -24,6 +24,7 @@ type probeResult struct {
 func (p *probeResult) isReached() bool { return p != nil && p.failingSince.IsZero() }
 
 // ProbePeers calls each connected peer, unless it has answered a probe and has not failed since.
+// While the store serves reads, it also calls the peers that those avoid for their latency.
 func (r *Reader) ProbePeers(ctx context.Context) {
 	local, err := r.getLocal()
 	if err != nil {
@@ -32,17 +33,21 @@ func (r *Reader) ProbePeers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var group sync.WaitGroup
+	isServing := r.hasCalledPeers.Swap(false)
 	for _, target := range *r.peers.Load() {
 		previous, failedAt := target.probe.Load(), target.failedAt.Load()
+		mayBeUnreachable := !previous.isReached() || failedAt != nil && failedAt.After(previous.startTime)
 		if !target.isConnected.Load() {
 			target.probe.Store(nil)
-		} else if !previous.isReached() || failedAt != nil && failedAt.After(previous.startTime) {
+		} else if mayBeUnreachable || isServing && target.latency.needsProbe() {
 			group.Go(func() {
 				result := &probeResult{startTime: time.Now()}
 				if probeOperation.callPeer(ctx, r, local, target, &protocol.Empty{}).err != nil {
 					if result.failingSince = result.startTime; previous != nil && !previous.isReached() {
 						result.failingSince = previous.failingSince
 					}
+				} else if previous.isReached() { // The first probe includes a handshake.
+					target.latency.addSample(result.startTime)
 				}
 				target.probe.Store(result)
 			})

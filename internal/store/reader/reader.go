@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/platform/admission"
@@ -62,6 +63,10 @@ type Options struct {
 	PeerMemoryBytes int64
 	// CheckCache scrubs the store's bucket cache for CheckDerivedFiles.
 	CheckCache func(ctx context.Context, sink io.Writer) error
+	// TakeCredit gives a read that another store requests priority over uploads, until release is called.
+	TakeCredit func() (release func())
+	// ObserveWait receives the duration of each wait.
+	ObserveWait func(Wait, time.Duration)
 }
 
 // Reader answers for the whole cluster. It is safe for concurrent use. Except
@@ -75,10 +80,13 @@ type Reader struct {
 	ctx              context.Context // ends at Close
 	cancel           context.CancelFunc
 	plans            planCache
-	latency          latencyEstimate
-	cache            *ledgerCache
-	deriver          *derivation.Deriver
-	peerMemory       *admission.Budget
+	// smallCallLatency is that of pipelined calls, and largeCallLatency that of the others, which may derive a file.
+	smallCallLatency, largeCallLatency latencyEstimate
+	// hasCalledPeers is set by each read that needs a peer, and cleared by ProbePeers.
+	hasCalledPeers atomic.Bool
+	cache          *ledgerCache
+	deriver        *derivation.Deriver
+	peerMemory     *admission.Budget
 	// segmentShares bounds the part of peerMemory that reads one segment, by its index modulo their number.
 	// Derived files have derivedFileShares instead: a share is FIFO, so small reads would queue behind them.
 	segmentShares, derivedFileShares segmentShares

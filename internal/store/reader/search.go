@@ -67,12 +67,15 @@ func (e execution) findTransaction(request *findHashRequest) (*Transaction, erro
 // Of several inclusions it returns the final one, or else the first. A final inclusion needs no
 // quorum; any other, and ErrNotFound, is linearizable.
 func (r *Reader) FindTransaction(ctx context.Context, hash chain.Hash) (*Transaction, error) {
+	// A slow search overlaps the quorum read that it may need. A fast one saves it, if the transaction is found.
+	getWatermark, cancel := r.prefetchWatermark(ctx)
+	defer cancel()
 	known := r.GetReportedLedger()
 	found, err := r.FindTransactionUpTo(ctx, hash, known)
 	if !DependsOnWatermark(found, err) {
 		return found, err
 	}
-	reply, watermarkError := r.GetWatermark(ctx)
+	reply, watermarkError := getWatermark()
 	if watermarkError != nil {
 		return nil, watermarkError
 	} else if reply.Watermark.Ledger <= known {

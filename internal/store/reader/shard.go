@@ -237,7 +237,7 @@ func (o shardOperation[Request, Reply]) callShards(ctx context.Context, r *Reade
 	request *Request,
 ) iter.Seq[outcome[shardReply[Reply]]] {
 	return func(yield func(outcome[shardReply[Reply]]) bool) {
-		calls := o.prepareCalls(r, local, time.Now().Add(r.latency.getHedgeDelay()), len(shards), request)
+		calls := o.prepareCalls(r, local, time.Now().Add(r.smallCallLatency.getHedgeDelay()), len(shards), request)
 		defer calls.finish()
 		if _, isLocal := shards[nil]; isLocal && !yield(o.callLocal(ctx, r, local, request)) {
 			return

@@ -112,8 +112,9 @@ func (r *Reader) updatePeers() {
 func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout+r.options.Group.GetLinkDelay())
 	defer cancel()
-	resume := admission.Suspend(ctx)
+	resume, startTime := admission.Suspend(ctx), time.Now()
 	record, err := r.options.Group.Read(ctx)
+	r.options.ObserveWait(WaitQuorum, time.Since(startTime))
 	resume()
 	if err != nil {
 		return protocol.WatermarkReply{}, fmt.Errorf("%w: no quorum confirmed the watermark: %w", ErrUnavailable, err)
@@ -122,6 +123,31 @@ func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, err
 	reply := r.getCondition(record)
 	reply.Watermark = record.Watermark
 	return reply, nil
+}
+
+// prefetchWatermark starts a GetWatermark after negligibleLatency. getWatermark, which
+// may be called once, starts it sooner or waits for it. The caller must call cancel.
+func (r *Reader) prefetchWatermark(ctx context.Context) (getWatermark func() (protocol.WatermarkReply, error), cancel func()) {
+	var reply protocol.WatermarkReply
+	var err error
+	prefetchContext, cancelPrefetch := context.WithCancel(admission.WithoutSuspension(ctx))
+	isDone := make(chan struct{})
+	timer := time.AfterFunc(negligibleLatency, func() {
+		defer close(isDone)
+		reply, err = r.GetWatermark(prefetchContext)
+	})
+	getWatermark = func() (protocol.WatermarkReply, error) {
+		if timer.Stop() {
+			return r.GetWatermark(ctx)
+		}
+		defer admission.Suspend(ctx)()
+		<-isDone
+		return reply, err
+	}
+	return getWatermark, func() {
+		timer.Stop()
+		cancelPrefetch()
+	}
 }
 
 // getCondition lets the leader's statement outlast its session by the time of a failover.
