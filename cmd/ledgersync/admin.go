@@ -80,6 +80,9 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 		if err := checkAddedNetworks(command, leader, &request); err != nil {
 			return err
 		}
+		if err := confirmAdminRequest(command, leader, &request); err != nil {
+			return err
+		}
 		if _, err := sendAdminRequest(command.Context(), leader, &request); err != nil {
 			return err
 		}

@@ -2,8 +2,11 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/command/progress"
@@ -11,6 +14,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/chain"
 )
 
 func init() { rootCommands = append(rootCommands, newBackupCommand) }
@@ -19,7 +23,7 @@ const maxBackupConcurrency = 1024
 
 func newBackupCommand() *cobra.Command {
 	var node nodeFlags
-	var location string
+	var location, metricsPath string
 	var options backup.Options
 	command := &cobra.Command{
 		Use:   "backup --node URL --output PATH|s3://BUCKET/PREFIX|gs://BUCKET/PREFIX",
@@ -35,16 +39,20 @@ the data passes through this command.`,
 		Example: `  ledgersync backup --node http://127.0.0.1:8000 --output s3://backups/stellar
   ledgersync verify --backup s3://backups/stellar --trusted-hashes hashes.json`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runBackup(command, &node, location, options) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runBackup(command, &node, location, metricsPath, options)
+		},
 	}
 	node.register(command)
 	command.Flags().StringVar(&location, "output", "", "`location` of the backup: a directory, or an s3 or gs URL")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "`number` of segments in flight (default: 8 for each store)")
 	command.Flags().BoolVar(&options.SkipsCheck, "no-check", false, "keep the files of earlier runs without rereading them for damage")
+	command.Flags().StringVar(&metricsPath, "metrics-file", "",
+		"`file` that receives the time of a complete backup, for the textfile collector of Prometheus's node_exporter")
 	return command
 }
 
-func runBackup(command *cobra.Command, node *nodeFlags, location string, options backup.Options) (err error) {
+func runBackup(command *cobra.Command, node *nodeFlags, location, metricsPath string, options backup.Options) (err error) {
 	if location == "" {
 		return newUsageError("--output is required; set it to a directory, or an s3 or gs URL")
 	}
@@ -71,14 +79,34 @@ func runBackup(command *cobra.Command, node *nodeFlags, location string, options
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Backed up ledgers 1..%d to %s: %d segments written (%d bytes), %d kept.\n"+
 		"To restore it: sync --clone-from '%[2]s' --trusted-hash %[1]d:%[6]s --content-digest %[1]d:%[7]s%[8]s\n",
 		summary.End.Ledger, options.Output, summary.SegmentsWritten, summary.BytesWritten, summary.SegmentsKept, summary.End.HeaderHash, summary.End.ContentDigest, formatEngineFlag(summary.Engine))
-	if err != nil || summary.IncompleteReason == "" {
+	if err != nil {
 		return err
+	}
+	if summary.IncompleteReason == "" {
+		return writeBackupMetrics(metricsPath, options.Output.String(), summary.End.Ledger)
 	}
 	err = fmt.Errorf("the backup is valid up to ledger %d, but incomplete: %s", summary.End.Ledger, statustext.Sanitize(summary.IncompleteReason))
 	if summary.IsNodeHalted {
 		return &exitError{exitNoGoodCopy, err}
 	}
 	return err
+}
+
+// writeBackupMetrics atomically replaces the file at path, unless path is empty.
+func writeBackupMetrics(path, location string, lastLedger chain.Sequence) error {
+	if path == "" {
+		return nil
+	}
+	registry := prometheus.NewRegistry()
+	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"location": strings.ToValidUTF8(location, "?")}, registry))
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgersync_backup_completion_timestamp_seconds", Help: "Time at which the last complete backup ended.",
+	}).SetToCurrentTime()
+	factory.NewGauge(prometheus.GaugeOpts{Name: "ledgersync_backup_last_ledger", Help: "Last ledger of that backup."}).Set(float64(lastLedger))
+	if err := prometheus.WriteToTextfile(path, registry); err != nil {
+		return fmt.Errorf("the backup is complete, but --metrics-file was not written: %w", err)
+	}
+	return nil
 }
 
 // formatEngineFlag returns the flag that selects the engine name, with a leading space, or "" for the default engine.

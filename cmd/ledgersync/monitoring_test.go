@@ -59,7 +59,9 @@ func TestMonitoringFilesMatchTheMetricsOfACluster(t *testing.T) {
 	for role, process := range processes {
 		urls[role] = process.waitForOutput(t, adminMarker)
 	}
-	var exported string
+	metricsPath := filepath.Join(t.TempDir(), "backup.prom")
+	startCommand(t, "backup", "--node", cluster.url, "--output", t.TempDir(), "--metrics-file", metricsPath).requireExit(t, exitSuccess)
+	exported := readTextFile(t, metricsPath)
 	for role, baseURL := range urls {
 		_, body := fetchURL(t, baseURL+"/metrics")
 		if !strings.Contains(body, "\nledgersync_"+role+"_") {

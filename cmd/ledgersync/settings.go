@@ -56,6 +56,7 @@ or follows another chain is refused, and so is network=none during an unfinished
 	})
 	command.Flag("data").Usage = dataUsageOfSettings
 	command.Flags().Bool("no-check", false, noCheckUsageOfSettings)
+	addYesFlag(command)
 	return command
 }
 
@@ -76,6 +77,7 @@ unfinished sync. A node that sync runs refuses this command: restart sync with o
 	})
 	command.Flag("data").Usage = dataUsageOfSettings
 	command.Flags().Bool("no-check", false, noCheckUsageOfSettings)
+	addYesFlag(command)
 	return command
 }
 

@@ -43,6 +43,7 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists 
 	flags.StringVar(&auditReportPath, "audit-report", "", "`file` that receives the JSON audit report when the command ends")
 	options.Spec.Node.AddFlags(flags)
 	options.Spec.Query.AddFlags(flags)
+	addYesFlag(command)
 	addWorkerMemoryFlag(flags, &workerMemoryMB)
 	config.MarkPaths(flags, "data", "audit-report")
 	return makeConfigurable(command)
@@ -71,6 +72,7 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 	if options.Spec.RoleEnvironment, err = listRoleVariables(command); err != nil {
 		return err
 	}
+	options.ConfirmReplicas = func(presentCount, newCount int) error { return confirmReplicaCount(command, presentCount, newCount) }
 	options.Output, options.Diagnostics = command.OutOrStdout(), command.ErrOrStderr()
 	options.Listen = func() (*net.TCPListener, string, error) {
 		listener, err := openListener("--listen", options.Spec.Query.Listen, config.DefaultQueryAddress)

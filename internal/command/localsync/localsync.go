@@ -32,6 +32,8 @@ type Options struct {
 	// Hangups, if not nil, delivers the signals that are passed on to the stores.
 	Hangups        <-chan os.Signal
 	ExitWhenSynced bool
+	// ConfirmReplicas may refuse the number of replicas before anything is changed. presentCount is 0 for a new node.
+	ConfirmReplicas func(presentCount, newCount int) error
 	// PrepareAuditReport, if set, is called before any work. It returns the function that writes the report when the sync ends.
 	PrepareAuditReport func() (func(write func(io.Writer) error) error, error)
 	// Output receives the summary, and Diagnostics the progress, warnings and errors.
@@ -70,6 +72,9 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("--data %s: %w", options.Directory, err)
 	}
 	if err := checkSourceDirectories(sources, &record.Settings); err != nil {
+		return err
+	}
+	if err := options.ConfirmReplicas(record.Settings.Replicas, spec.Node.Replicas); err != nil {
 		return err
 	}
 	isResuming := record.Identity != protocol.Identity{}
