@@ -25,6 +25,7 @@ var workerRoutes = []string{
 	"GET " + storeclient.MetaPath + "/{first}/{last}",
 	"GET " + storeclient.StatesPath + "/{checkpoint}",
 	"GET " + storeclient.SpareBytesPath,
+	"GET " + storeclient.BacklogPath,
 	"POST " + clonesource.RelayPath,
 }
 
