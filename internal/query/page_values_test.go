@@ -113,7 +113,7 @@ func TestPageListsEveryMovementAndRefusesAReversedRange(t *testing.T) {
 	for _, row := range node.readStatementCSV(holder.Address(), "") {
 		expected = append(expected, row["balance"])
 	}
-	for submitSearch(page); ; replaceResults(page, `.pages:first-of-type [data-focus="Next page"]`) {
+	for submitSearch(page); ; replaceResults(page, `.pages [data-focus="Next page"]`) {
 		if actual = append(actual, copyColumn(page, "Balance")...); page.CountElements(`[data-focus="Next page"][href]`) == 0 {
 			break
 		}

@@ -30,6 +30,7 @@ func TestMistypedKeyIsExplained(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	const contractID = "CAS3J7GYLGXMF6TDJBBYYSE3HQ6BBSMLNUQ34T6TZMYMW2EVH34XOWMA"
 	swapCharacters := func(text string) string { return text[:10] + text[11:12] + text[10:11] + text[12:] }
 	page := browser.Open(t, startFakeNode(t, newLargeStatus()).url)
 	for _, test := range [][2]string{
@@ -41,6 +42,10 @@ func TestMistypedKeyIsExplained(t *testing.T) {
 		{swapCharacters(muxed.Address()), "checksum of this muxed address"},
 		{muxed.Address() + "A", "has 70 characters, but a muxed address has 69"},
 		{strings.ToLower(muxed.Address()), "is muxed ID 18446744073709551615 of\n\n" + accountID},
+		{swapCharacters(contractID), "checksum of this contract ID"},
+		{contractID[:55], "has 55 characters, but a contract ID has 56"},
+		{"c" + innerHash[2:], "has 63 characters, but a transaction hash has 64"},
+		{"BAAD" + accountID[4:], "has 56 characters, but the address of a claimable balance has 58"},
 		{"invoice 7", "first look up the account"},
 		{keypair.Root("first").Seed(), "secret key"},
 	} {

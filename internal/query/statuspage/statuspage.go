@@ -19,7 +19,7 @@ var assets embed.FS
 // scriptNames lists the scripts in the order of their dependencies. They share one global scope.
 var scriptNames = []string{
 	"elements.js", "api.js", "graphics.js", "input.js", "values.js", "coverage.js", "transactions.js", "paging.js",
-	"account.js", "lookup.js", "status.js", "page.js",
+	"state.js", "account.js", "lookup.js", "status.js", "page.js",
 }
 
 // WritePage sends the page with statusCode. Its content security policy allows

@@ -99,7 +99,10 @@ func Evaluate[Result any](p *Page, expression string) Result {
 func (p *Page) Resize(width, height int64) { runAction(p, chromedp.EmulateViewport(width, height)) }
 
 // Click clicks the first element that selector matches.
-func (p *Page) Click(selector string) { runAction(p, chromedp.Click(chromedp.CSS(selector))) }
+func (p *Page) Click(selector string) {
+	p.t.Helper()
+	runAction(p, chromedp.Click(chromedp.CSS(selector)))
+}
 
 // Submit replaces the text of an input and presses Enter.
 func (p *Page) Submit(selector, text string) {

@@ -1,4 +1,4 @@
-// Shows an account: its balances, and its history or the movements that match a search.
+// Shows an account or a contract: its balances, and its history, the movements that match a search, or one list of its state.
 
 /**
  * @typedef {Record<string, unknown> & {asset_type: string, balance: string, is_authorized?: boolean}} Balance
@@ -15,11 +15,8 @@ const searchParameters = ["memo", "muxed_id", "asset", "from", "to", "movements"
 function describeBalances(balances, ledger) {
   return [
     createElement("h3", "", "Balances after ledger ", createLookupLink(ledger), balances.length > 1 ? `, in ${formatCount(balances.length)} assets` : ""),
-    createElement("div", "scroll balances", createTable(["Asset", ">Balance"], balances.map((line) => {
-      const isFrozen = line.is_authorized === false;
-      return [createElement("span", "", createAsset(getAsset(line, "asset"), ledger),
-        ...(isFrozen ? [" ", createElement("span", "colored failure", "frozen: not authorized by the issuer")] : [])), line.balance];
-    }))),
+    balances.length === 0 ? createElement("p", "muted", "None.") : createElement("div", "scroll balances", createTable(["Asset", ">Balance"], balances.map((line) =>
+      [createElement("span", "", createAsset(getAsset(line, "asset"), ledger), ...createFreezeNotice(line)), line.balance]))),
   ];
 }
 
@@ -67,7 +64,7 @@ async function resolveSearch(account, { memo, muxed_id: muxedID, asset = "", fro
   const range = { ...start, ...(time ? { to_time: time } : { to: String(ledger) }) };
   const listAssets = async () => {
     const held = await listStatementAssets(account, range);
-    return held.some((name) => name.startsWith(`${asset}:`)) ? held : [...held, ...(await listOwnAsset(account, asset, ledger))];
+    return held.some((name) => name.startsWith(`${asset}:`)) || contractPattern.test(account) ? held : [...held, ...(await listOwnAsset(account, asset, ledger))];
   };
   return {
     path: `v1/accounts/${muxedID ? formatMuxedAddress(account, muxedID) : account}/statement${memo ? `?memo=${parseMemo(memo)}` : ""}`, ledger, notes,
@@ -110,7 +107,7 @@ function createNoMatchNotice(lookup, ledger, isPartial) {
 async function describeMovements(account, lookup, coverage) {
   const { path, filters, ledger, notes } = await resolveSearch(account, lookup, coverage);
   // A cursor has the end of its statement, which the watermark may have passed since.
-  const page = await fetchPage(path, "movements", lookup.pages ? { ...filters, to: "", to_time: "" } : filters, lookup);
+  const page = await fetchPage(path, ["movements"], lookup.pages ? { ...filters, to: "", to_time: "" } : filters, lookup);
   const { items, nextCursor, other_payments: otherPayments = [], notes: omissions = [] } = page;
   const cursorEnd = lookup.pages ? Number.parseInt(lookup.pages) : ledger;
   const endNotes = cursorEnd < ledger ? [createElement("p", "colored warning", `These pages end at ledger ${formatCount(cursorEnd)}, which was the latest when the search began.`)] : [];
@@ -123,7 +120,7 @@ async function describeMovements(account, lookup, coverage) {
         : createNoMatchNotice(lookup, ledger, isPartial),
     ...(otherPayments.length > 0 ? [createElement("h3", "", "Failed payments and claimable balances that match"), createMovementTable(otherPayments, account, false)] : []));
   return [
-    createElement("h3", "", "Movements, oldest first. ", createLink("Show the transactions", { q: account, at: lookup.at })),
+    createElement("h3", "", "Movements, oldest first"),
     ...(endNotes.length > 0 ? endNotes : lookup.to ? notes : []), ...memoNotes, ...addPageLinks(list, lookup, nextCursor),
     createElement("p", "muted", omissions.join(" ")),
   ];
@@ -181,13 +178,46 @@ function createAccountForms(account, lookup) {
     if (readForm(atForm).at !== (lookup.at ?? "")) findMovements(); // so that the page shows the date of the file
   };
   const bound = "ledger or 2024-12-31";
-  const atForm = createForm("at-form", lookup, [["at", "As of", "latest, a ledger or 2024-12-31"]], {
-    Show: () => openLookup({ ...readLookup(), movements: lookup.movements }),
-  });
+  const atForm = createAtForm(lookup, () => openLookup({ ...readLookup(), movements: lookup.movements, view: Object.values(readForm(searchForm)).some(Boolean) ? "" : lookup.view }));
+  /** @type {[string, string, string][]} */
+  const muxedField = contractPattern.test(account) ? [] : [["muxed_id", "Muxed ID", "number"]];
   const searchForm = createForm("statement-form", lookup, [
-    ["memo", "Memo", "text, ID or hash"], ["muxed_id", "Muxed ID", "number"], ["asset", "Asset", "XLM or CODE:ISSUER"], ["from", "From", bound], ["to", "To", bound],
+    ["memo", "Memo", "text, ID or hash"], ...muxedField, ["asset", "Asset", "XLM, CODE:ISSUER, C…"], ["from", "From", bound], ["to", "To", bound],
   ], { Find: findMovements, "Download CSV": downloadMovements });
   return { atForm, searchForm };
+}
+
+/**
+ * Returns the titles of the values that the lookup's parameter view has for account.
+ * @param {string} account
+ * @returns {Record<string, string>}
+ */
+function listViews(account) {
+  if (contractPattern.test(account)) return { tokens: "Tokens that it holds", holders: "Holders of its token" };
+  const lists = ["offers", "data", "claimable_balances", "tokens"].map((view) => [view, stateLists[view].title]);
+  return { signers: "Signers and settings", ...Object.fromEntries(lists) };
+}
+
+/**
+ * Returns a key of listViews, "movements" for a search, or an empty string for the transactions.
+ * @param {string} account
+ * @param {Lookup} lookup
+ */
+function getView(account, lookup) {
+  if (lookup.view && Object.hasOwn(listViews(account), lookup.view)) return lookup.view;
+  return searchParameters.some((name) => lookup[name]) ? "movements" : "";
+}
+
+/**
+ * @param {string} account
+ * @param {Lookup} lookup
+ */
+function createViewLinks(account, lookup) {
+  return createElement("nav", "views", ...Object.entries({ "": "Transactions", ...listViews(account) }).map(([view, title]) => {
+    const link = Object.assign(createLink(title, { q: account, at: lookup.at, view }), { ariaCurrent: view === getView(account, lookup) ? "true" : null });
+    link.dataset.focus = title;
+    return link;
+  }));
 }
 
 /**
@@ -198,10 +228,12 @@ function createAccountForms(account, lookup) {
  */
 async function describeAccountData(account, lookup, coverage) {
   const { ledger, notes } = await resolveLedger(coverage, lookup.at);
-  const list = searchParameters.some((name) => lookup[name]) ? describeMovements(account, lookup, coverage)
-    : describeTransactionPage(`v1/accounts/${account}/transactions`, { order: "desc", to: String(ledger), movements: "true" }, lookup, account);
   // An account that was merged, or a node without meta, has a history but no balances.
-  const balances = fetchJSON(`v1/accounts/${account}?ledger=${ledger}`).then((reply) => describeBalances(reply.balances, ledger));
+  const [view, entry] = [getView(account, lookup), fetchJSON(`v1/accounts/${account}?ledger=${ledger}`)];
+  const balances = entry.then((reply) => describeBalances(reply.balances, ledger));
+  const list = view === "movements" ? describeMovements(account, lookup, coverage) : view === "signers" ? entry.then(describeSigners)
+    : view ? describeStateList(view, account, lookup, ledger)
+      : describeTransactionPage(`v1/accounts/${account}/transactions`, { order: "desc", to: String(ledger), movements: "true" }, lookup, account);
   const [state, results] = await Promise.all([balances, list].map((part) => part.catch((error) => [createFailure(error)])));
   return { state: [...notes, ...state], results };
 }
@@ -223,7 +255,7 @@ async function describeAccount(address, requested, coverage) {
     ...(muxedID ? [createElement("p", "", createCode(address), ` is muxed ID ${muxedID} of`)] : []), createElement("p", "", createCode(account)),
     atForm, createElement("div", "state", ...state), createElement("h3", "", "Find a deposit, or make a statement"), searchForm,
     createElement("p", "muted", "A number in Memo also finds that muxed ID. Find lists failed payments and claimable balances only for a memo or muxed ID, and a file never has them. ",
-      "An asset that this account issues is listed only for a memo, a muxed ID or that asset. A contract's own tokens are not listed."),
-    createElement("div", "results", createCoverageNotice(coverage), ...results),
+      "An asset that this account issues is listed only for a memo, a muxed ID or that asset. A token is listed only if Asset is its contract."),
+    createElement("div", "results", createViewLinks(account, lookup), createCoverageNotice(coverage), ...results),
   ];
 }

@@ -23,6 +23,15 @@ function createCoverageNotice(coverage) {
 }
 
 /**
+ * @param {Lookup} lookup
+ * @param {(at: string) => void} show takes the text of the field
+ */
+function createAtForm(lookup, show) {
+  const form = createForm("at-form", lookup, [["at", "As of", "latest, a ledger or 2024-12-31"]], { Show: () => show(form.querySelector("input")?.value.trim() ?? "") });
+  return form;
+}
+
+/**
  * Returns the ledger that text selects. On a current node, a later time such as the end of today selects the watermark, with a note.
  * @param {Coverage} coverage
  * @param {string} [text] a ledger number, a date, a time, "latest" or nothing

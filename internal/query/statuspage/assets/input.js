@@ -2,7 +2,11 @@
 
 const base32Digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
 const accountPattern = /^(G[A-Z2-7]{55}|M[A-Z2-7]{68})$/;
-const [keyBytes, accountVersionByte, muxedVersionByte] = [32, 6 << 3, 12 << 3];
+const contractPattern = /^C[A-D][A-Z2-7]{54}$/;
+const claimableBalancePattern = /^(BA[A-Z2-7]{56}|0{8}[0-9A-F]{64})$/i;
+const [keyBytes, accountVersionByte, muxedVersionByte, contractVersionByte] = [32, 6 << 3, 12 << 3, 2 << 3];
+/** @type {Record<string, [article: string, name: string, length: number, versionByte: number]>} By the first letter. */
+const addressForms = { G: ["an", "account ID", 56, accountVersionByte], M: ["a", "muxed address", 69, muxedVersionByte], C: ["a", "contract ID", 56, contractVersionByte] };
 
 /**
  * Regroups digits of one size in bits into digits of another. The last is padded with zeros.
@@ -50,27 +54,27 @@ function checkCharacters(name, text, length, invalidCharacter, alphabet) {
 }
 
 /**
- * @param {string} address in upper case, which starts with G or M
- * @returns {{account: string, muxedID: string}} muxedID is empty for a G address
+ * @param {string} address in upper case, which starts with G, M or C
+ * @returns {{account: string, muxedID: string}} muxedID is empty unless it starts with M
  */
 function parseAddress(address) {
-  const isMuxed = address.startsWith("M");
-  checkCharacters(isMuxed ? "a muxed address" : "an account ID", address, isMuxed ? 69 : 56, /[^A-Z2-7]/u, "letters and the digits 2 to 7");
+  const [article, name, length, versionByte] = addressForms[address[0]];
+  checkCharacters(`${article} ${name}`, address, length, /[^A-Z2-7]/u, "letters and the digits 2 to 7");
   const payload = decodeAddress(address).slice(1);
-  if (encodeAddress([isMuxed ? muxedVersionByte : accountVersionByte, ...payload]) !== address) {
-    throw new Error(`The checksum of this ${isMuxed ? "muxed address" : "account ID"} is wrong, so at least one character is mistyped.`);
-  }
+  if (encodeAddress([versionByte, ...payload]) !== address) throw new Error(`The checksum of this ${name} is wrong, so at least one character is mistyped.`);
+  if (versionByte !== muxedVersionByte) return { account: address, muxedID: "" };
   return {
     account: encodeAddress([accountVersionByte, ...payload.slice(0, keyBytes)]),
-    muxedID: isMuxed ? String(new DataView(Uint8Array.from(payload.slice(keyBytes)).buffer).getBigUint64(0)) : "",
+    muxedID: String(new DataView(Uint8Array.from(payload.slice(keyBytes)).buffer).getBigUint64(0)),
   };
 }
 
 /**
- * @param {string} account a valid G address
+ * @param {string} account a valid G or C address
  * @param {string} muxedID
  */
 function formatMuxedAddress(account, muxedID) {
+  if (contractPattern.test(account)) throw new Error("A contract has no muxed address; give the ID in Memo.");
   if (!/^\d+$/.test(muxedID) || BigInt(muxedID) >= 2n ** 64n) throw new Error(`The muxed ID is "${muxedID.slice(0, 80)}", expected a whole number below 2^64.`);
   const id = new DataView(new ArrayBuffer(8));
   id.setBigUint64(0, BigInt(muxedID));
@@ -96,21 +100,37 @@ function isTime(text) {
 }
 
 /**
+ * Returns CODE:ISSUER for an asset as the page or a wallet prints it, and else an empty string.
+ * @param {string} text
+ */
+function parseIssuedAsset(text) {
+  const [, code, issuer] = /^(\w{1,12})(?:\s+from\s+|\s*[-:]\s*|\s+)(G\w{55})\b/.exec(text) ?? [];
+  return issuer ? `${code}:${issuer}` : "";
+}
+
+/**
  * Tells by its form what the text of the search field names.
  * @param {string} text
- * @returns {{kind: "ledger" | "transaction" | "account", key: string}}
+ * @returns {{kind: "ledger" | "transaction" | "account" | "asset" | "claimable_balance", key: string}}
  */
 function parseLookupKey(text) {
   if (isSecretKey(text)) throw new Error("This is a secret key. It was not sent anywhere; look up the account ID, which starts with G.");
+  const asset = parseIssuedAsset(text);
+  if (asset) return { kind: "asset", key: asset };
   if (isLedgerNumber(text) || /^latest$/i.test(text) || isTime(text)) return { kind: "ledger", key: text };
   const key = text.replace(/^0x|\s/g, ""); // a key may have been copied across a line break
-  if (/^[GM][A-Z0-9]{15}/i.test(key)) return { kind: "account", key: key.toUpperCase() };
+  const address = key.toUpperCase();
+  if (claimableBalancePattern.test(key)) return { kind: "claimable_balance", key: key.startsWith("0") ? key.toLowerCase() : address };
+  if (/^[GM][A-Z0-9]{15}/.test(address) || contractPattern.test(address)) return { kind: "account", key: address };
   if ((key.match(/[0-9a-f]/gi) ?? []).length >= Math.max(16, 0.9 * key.length)) {
     checkCharacters("a transaction hash", key, 64, /[^0-9a-f]/iu, "the digits 0 to 9 and a to f");
     return { kind: "transaction", key };
   }
-  throw new Error(`"${text.slice(0, 80)}" is not a ledger number, "latest", a date such as 2024-12-31, a transaction hash or an address that starts with G or M. `
-    + "To find a deposit by its memo or muxed ID, first look up the account that received it.");
+  // B and C are hex digits too, so a mistyped address is recognized only after a hash.
+  if (/^C[A-Z0-9]{15}/.test(address)) return { kind: "account", key: address };
+  if (/^B[A-Z0-9]{15}/.test(address)) checkCharacters("the address of a claimable balance", address, 58, /[^A-Z2-7]/u, "letters and the digits 2 to 7");
+  throw new Error(`"${text.slice(0, 80)}" is not a ledger number, "latest", a date such as 2024-12-31, a transaction hash, an asset as CODE:ISSUER, `
+    + "or an address that starts with G, M, C or B. To find a deposit by its memo or muxed ID, first look up the account that received it.");
 }
 
 /**
@@ -130,9 +150,9 @@ function parseMemo(text) {
  * @param {() => Promise<string[]>} listAssets returns the assets, as CODE:ISSUER, that complete a code without its issuer
  */
 async function parseAsset(text, listAssets) {
-  const [poolID] = /\b([0-9a-f]{64}|L[A-Z2-7]{55})\b/.exec(text) ?? [];
-  const [, code, issuer] = /^(\w{1,12})(?:\s+from\s+|\s*[-:]\s*|\s+)(G\w{55})\b/.exec(text) ?? [];
-  if (poolID || issuer) return poolID ?? `${code}:${issuer}`;
+  const [poolOrContract] = /\b([0-9a-f]{64}|[LC][A-Z2-7]{55})\b/.exec(text) ?? [];
+  const complete = poolOrContract ?? parseIssuedAsset(text);
+  if (complete) return complete;
   if (!/^(?!xlm$|native$)[a-z0-9]{1,12}$/i.test(text)) return text;
   const similar = (await listAssets()).filter((asset) => asset.toUpperCase().startsWith(`${text.toUpperCase()}:`));
   const matches = similar.filter((asset) => asset.startsWith(`${text}:`));

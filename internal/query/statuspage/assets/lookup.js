@@ -1,4 +1,4 @@
-// Looks up a ledger, a transaction or an account. The URL's fragment holds the
+// Looks up a ledger, a transaction, an address or an asset. The URL's fragment holds the
 // lookup, so that it can be shared and the browser's Back button returns to the one before.
 
 // A new lookup aborts the one before.
@@ -43,7 +43,9 @@ async function describeLedger(key, lookup, coverage) {
 async function describeLookup(lookup, coverage) {
   const { kind, key } = parseLookupKey(lookup.q ?? "");
   if (kind === "ledger") return ["Ledger", await describeLedger(key, lookup, coverage)];
-  if (kind === "account") return ["Account", await describeAccount(key, lookup, coverage)];
+  if (kind === "account") return [key.startsWith("C") ? "Contract" : "Account", await describeAccount(key, lookup, coverage)];
+  if (kind === "asset") return ["Asset", await describeAtLedger(key, lookup, coverage, (ledger) => describeAsset(key, lookup, ledger))];
+  if (kind === "claimable_balance") return ["Claimable balance", await describeAtLedger(key, lookup, coverage, (ledger) => describeClaimableBalance(key, ledger))];
   const transaction = await requestOptionalMovements({ account: lookup.account }, (parameters) => fetchJSON(`v1/transactions/${key}?${formatQuery(parameters)}`));
   return ["Transaction", describeTransaction(transaction, lookup.account)];
 }

@@ -24,6 +24,20 @@ function formatEndTime(secondsLeft) {
   return formatClockTime(end.getTime()).slice(0, 5) + date;
 }
 
+/**
+ * Returns why the time left is unknown.
+ * @param {NodeStatus} node
+ */
+function explainMissingEstimate({ halt, state, workers, mirrors, clone }) {
+  const leases = workers.flatMap((worker) => worker.leases);
+  if (halt) return "the sync cannot finish";
+  if (state !== "syncing") return state;
+  if (workers.length === 0) return "no worker is connected";
+  if (!clone && mirrors.length > 0 && mirrors.every((mirror) => mirror.failing_since)) return "every mirror is failing";
+  if (leases.length > 0 && leases.every((lease) => lease.loading)) return "the workers are loading their snapshots";
+  return "an estimate needs more measured progress";
+}
+
 /** @param {NodeStatus} node */
 function renderFigures(node) {
   const { progress } = node;
@@ -44,8 +58,7 @@ function renderFigures(node) {
     ["Ledgers a second", hasRate ? compactFormat.format(Math.round(10 * progress.ledgers_per_second) / 10) : "unknown",
       `${inflow}${progress.limit ? `; limited by ${limitNames[progress.limit] ?? progress.limit}` : ""}`],
     ["Time left", hasEstimate ? formatDuration(progress.seconds_left) : isSynced ? "none" : "unknown",
-      hasEstimate ? `until about ${formatEndTime(progress.seconds_left)}` : node.halt ? "the sync cannot finish"
-        : node.state === "syncing" ? "an estimate needs more measured progress" : node.state],
+      hasEstimate ? `until about ${formatEndTime(progress.seconds_left)}` : explainMissingEstimate(node)],
     [node.following ? "Behind the tip" : "Behind the target", node.lag_ledgers === null ? "unknown" : formatCount(node.lag_ledgers),
       node.lag_ledgers === null ? evidence : node.following && isSynced ? `ledgers; tip age ${formatDuration(node.tip_age_seconds)}` : "ledgers"],
     ["Leases lost", formatCount(progress.leases_lost),

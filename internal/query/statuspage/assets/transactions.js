@@ -6,14 +6,14 @@
  * @typedef {{operation_index: number | null, type: string, asset: string, amount: string | null, counterparty: string | null, muxed_id: string | null}} Movement
  * @typedef {{hash: string, inner_hash?: string, ledger: number, closed_at: string, successful: boolean, source_account: string,
  *   fee_account: string, fee_charged: string, memo: string | null, memo_type: string, memo_bytes?: string, result_code: string, inner_result_code?: string,
- *   operations: Operation[], movements?: Movement[]} & Record<string, unknown>} Transaction
+ *   operations: Operation[], movements?: Movement[], token_movements?: Movement[]} & Record<string, unknown>} Transaction
  */
 
 // A row of a list shows this many lines of a transaction.
 const maxSummaryLines = 4;
 
 /**
- * Shows any decoded value, with accounts as links.
+ * Shows any decoded value, with addresses as links.
  * @param {unknown} value
  * @param {number} ledger
  * @returns {Content}
@@ -22,7 +22,7 @@ function createValue(value, ledger) {
   if (Array.isArray(value)) return createElement("ol", "", ...value.map((element) => createElement("li", "", createValue(element, ledger))));
   if (value !== null && typeof value === "object" && "decoded" in value) return createValue(value.decoded ?? "none", ledger); // a contract's parameter
   if (value !== null && typeof value === "object") return createFieldList(listFields(value, ledger));
-  return accountPattern.test(String(value)) ? createLookupLink(String(value)) : String(value);
+  return hasLookup(String(value)) ? createLookupLink(String(value)) : String(value);
 }
 
 /**
@@ -37,6 +37,7 @@ function listFields(object, ledger) {
     if (value === null || value === "" || (Array.isArray(value) && value.length === 0) || /asset_(code|issuer)$|^type_i$|_r$/.test(name)) return [];
     const prefix = /^(.*asset)(_type)?$/.exec(name)?.[1];
     if (prefix) return [[formatLabel(prefix), createAsset(getAsset(values, prefix), ledger)]];
+    if (name === "claimants") return [["Claimants", createClaimants(/** @type {Claimant[]} */ (value))]];
     if (name === "liquidity_pool_id") return [["Pool", createPoolName(String(value), ledger)]];
     if (`${name}_s` in values) return []; // the numbers of flags, whose names are in that field
     if (name.endsWith("flags_s") && Array.isArray(value)) return [[formatLabel(name.slice(0, -2)), value.join(", ").replaceAll("_", " ")]];
@@ -63,6 +64,11 @@ function simplifyOperation({ type, result_code: _code, trades: _trades, function
     delete fields.amount;
     delete fields.price;
   }
+  if (type === "change_trust" && Number(fields.limit) === 0) {
+    title = "Remove trust line";
+    delete fields.limit;
+  }
+  if (type === "manage_data" && fields.value === null) title = "Delete data entry";
   if (hostFunction) title = formatLabel(String(hostFunction).replaceAll("HostFunctionType", "").replace(/\B(?=[A-Z])/g, "_").toLowerCase());
   if ("function_name" in fields && Array.isArray(fields.parameters)) fields.parameters = fields.parameters.slice(2); // after the contract and the function
   return { title, fields };
@@ -129,13 +135,19 @@ function hasParty(value, account) {
   return Object.entries(value).some(([name, field]) => !name.endsWith("issuer") && hasParty(field, account));
 }
 
+/** @param {Transaction} transaction */
+function listMovements({ movements = [], token_movements: tokenMovements = [] }) {
+  return [...movements, ...tokenMovements];
+}
+
 /**
  * Returns the lines of a transaction. For an account, what it gained or lost comes first, then
  * the operations that name it and moved nothing, and then its fee. Other operations are left out.
  * @param {Transaction} transaction
  * @param {string} [account]
  */
-function summarizeTransaction({ operations, movements = [], successful, ledger }, account) {
+function summarizeTransaction(transaction, account) {
+  const [{ operations, successful, ledger }, movements] = [transaction, listMovements(transaction)];
   const moved = movements.filter((movement) => movement.operation_index !== null);
   /** @type {(operation: Operation, index: number) => boolean} */
   const isShown = (operation, index) => !account || (hasParty(operation, account) && !moved.some((movement) => movement.operation_index === index));
@@ -199,7 +211,8 @@ function createXDRDetails(reply) {
  * @param {string} [account] whose movements transaction has
  */
 function describeTransaction(transaction, account) {
-  const { hash, inner_hash: innerHash, ledger, fee_account: feeAccount, source_account: source, movements = [] } = transaction;
+  const { hash, inner_hash: innerHash, ledger, fee_account: feeAccount, source_account: source } = transaction;
+  const movements = listMovements(transaction);
   /** @type {[string, Content][]} */
   const hashes = innerHash ? [["Kind", "A fee bump: an outer transaction that pays the fee of an inner one. Either hash finds it."],
     ["Fee bump hash", createCode(hash)], ["Inner hash", createCode(innerHash)]] : [["Hash", createCode(hash)]];

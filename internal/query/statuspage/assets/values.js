@@ -47,12 +47,25 @@ function createLookupLink(key, isShortened = false) {
   return createLink((isShortened ? createShortCode : createCode)(String(key)), { q: String(key) });
 }
 
+/** @param {string} address */
+function hasLookup(address) {
+  return [accountPattern, contractPattern, claimableBalancePattern].some((pattern) => pattern.test(address));
+}
+
 /**
- * Links an account. A contract, a pool or a claimable balance has no lookup.
+ * Links an account, a contract or a claimable balance. A pool has no lookup.
  * @param {string} address
  */
 function createParty(address) {
-  return accountPattern.test(address) ? createLookupLink(address, true) : createShortCode(address);
+  return hasLookup(address) ? createLookupLink(address, true) : createShortCode(address);
+}
+
+/**
+ * @param {{is_authorized?: boolean}} balance
+ * @returns {Content[]}
+ */
+function createFreezeNotice(balance) {
+  return balance.is_authorized === false ? [" ", createElement("span", "colored failure", "frozen: not authorized by the issuer")] : [];
 }
 
 /** @param {string} stroops a decimal integer, which may exceed the precision of a number */
@@ -63,7 +76,7 @@ function formatLumens(stroops) {
 
 /** @param {string} name in snake case, such as a field name or a result code */
 function formatLabel(name) {
-  const words = name.replace(/^(tx|op)_/, "").replaceAll("_", " ");
+  const words = name.replace(/^(tx|op)_/, "").replaceAll("_", " ").replace(/\b(id|ttl)\b/g, (acronym) => acronym.toUpperCase());
   return words.charAt(0).toUpperCase() + words.slice(1);
 }
 
@@ -101,14 +114,15 @@ function createPoolName(id, ledger) {
 }
 
 /**
- * @param {string} asset XLM, native, CODE:ISSUER or the ID of a pool
+ * @param {string} asset XLM, native, CODE:ISSUER, or the ID of a pool or of a token's contract
  * @param {number} ledger at which a pool exists
  */
 function createAsset(asset, ledger) {
   if (asset === "XLM" || asset === "native") return "XLM";
+  if (contractPattern.test(asset)) return createElement("span", "", "units of token ", createLink(createShortCode(asset), { q: asset, view: "holders" }));
   if (!asset.includes(":")) return createElement("span", "", "shares of ", createPoolName(asset, ledger));
   const issuerOffset = asset.lastIndexOf(":") + 1;
-  return createElement("span", "", asset.slice(0, issuerOffset), createLookupLink(asset.slice(issuerOffset), true));
+  return createElement("span", "", createLink(asset.slice(0, issuerOffset - 1), { q: asset }), ":", createLookupLink(asset.slice(issuerOffset), true));
 }
 
 /** @param {string} base64 */
