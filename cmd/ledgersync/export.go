@@ -65,8 +65,9 @@ With --format data-lake it writes the meta of ledgers 2 to the watermark as a
 SEP-54 data lake, in whole batches, and checks it against the node's content digests.
 It exits 1 and names each existing object whose meta contradicts the node's.
 
-With --format parquet it writes the tables ledgers, transactions, operations and
-movements for the ledgers --from to --to. Running it again adds the missing rows.`,
+With --format parquet it writes the tables ledgers, transactions, operations,
+movements and token_movements for the ledgers --from to --to. Running it again
+adds the missing rows.`,
 		Example: `  ledgersync export --node http://127.0.0.1:8000 --output archive
   ledgersync export --node http://127.0.0.1:8000 --format parquet --from 1000000 --output tables`,
 		Args: cobra.NoArgs,

@@ -82,9 +82,9 @@ func TestParquetExportResumesAndEqualsHorizonAndTheBalances(t *testing.T) {
 	killExport(t, node, directory)
 	requireRows("1|255|255", "SELECT min(sequence), max(sequence), count(*) FROM 'ledgers/*.parquet'")
 	export("--to", "704").requireExit(t, exitFailure, "ledger 704 is not synced")
-	export("--from", "300", "--to", "310").requireExit(t, exitSuccess, "ledgers 300..310", "4 files written")
+	export("--from", "300", "--to", "310").requireExit(t, exitSuccess, "ledgers 300..310", "5 files written")
 	requireRows("300|310", "SELECT min(ledger), max(ledger) FROM 'movements/*.parquet' WHERE ledger > 255")
-	export().requireExit(t, exitSuccess, "ledgers 1..703", "16 files written", "8 kept")
+	export().requireExit(t, exitSuccess, "ledgers 1..703", "20 files written", "10 kept")
 	if temporary, _ := filepath.Glob(filepath.Join(directory, "*", "*.parquet.*")); len(temporary) > 0 {
 		t.Errorf("expected no temporary file, actual %v", temporary)
 	}
@@ -111,6 +111,13 @@ func TestParquetExportResumesAndEqualsHorizonAndTheBalances(t *testing.T) {
 		requireExit(t, exitSuccess)
 	requireRows("XLM|100000000000.0000000", sums+`SELECT asset, coalesce(balance::DECIMAL(38, 7), 0) - coalesce(total, 0) AS difference
 		FROM sums FULL JOIN read_csv('balances.csv', all_varchar = true) USING (account, asset) WHERE difference != 0`)
+	token := testutil.QueryDuckDB(t, directory, "SELECT min(token) FROM 'token_movements/*.parquet'")
+	startCommand(t, "holders", token, "--node", node, "--output", filepath.Join(directory, "holders.csv")).requireExit(t, exitSuccess)
+	requireRows("true|0", `WITH moved AS (FROM 'token_movements/*.parquet' WHERE token = '`+token+`'),
+		sums AS (SELECT account, sum(amount) AS total FROM (
+			SELECT recipient AS account, amount FROM moved UNION ALL SELECT sender, -amount FROM moved) WHERE account NOT NULL GROUP BY ALL)
+		SELECT count(*) > 1, count(*) FILTER (total IS DISTINCT FROM balance::HUGEINT)
+		FROM sums FULL JOIN read_csv('holders.csv', all_varchar = true) USING (account)`)
 }
 
 func TestExportRefusesFlagsOfAnotherFormatAndInvalidRanges(t *testing.T) {

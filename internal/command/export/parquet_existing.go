@@ -16,7 +16,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-var parquetKeyPattern = regexp.MustCompile(`^[a-z]+/[0-9]{10}\.parquet$`)
+var parquetKeyPattern = regexp.MustCompile(`^[a-z_]+/[0-9]{10}\.parquet$`)
 
 func getParquetKey(table string, partitionStart chain.Sequence) string {
 	return fmt.Sprintf("%s/%010d.parquet", table, partitionStart)

@@ -71,8 +71,8 @@ func TestParquetExportNeverLosesOrRepeatsARow(t *testing.T) {
 		expectedFirst, expectedLast chain.Sequence // of the second partition
 		expectedWrittenCount        uint64
 	}{
-		{150, 160, 150, 160, 4}, {155, 155, 150, 160, 0}, {170, 205, 150, 199, 8}, {110, 111, 110, 199, 4},
-		{0, 0, 100, 199, 16}, {0, 0, 100, 199, 0},
+		{150, 160, 150, 160, 5}, {155, 155, 150, 160, 0}, {170, 205, 150, 199, 10}, {110, 111, 110, 199, 5},
+		{0, 0, 100, 199, 20}, {0, 0, 100, 199, 0},
 	} {
 		summary, err := node.runExport(directory, step.first, step.last, 100)
 		requireNoError(t, err)
@@ -92,8 +92,8 @@ func TestParquetExportNeverLosesOrRepeatsARow(t *testing.T) {
 	requireNoError(t, os.Truncate(filepath.Join(directory, "operations", "0000000300.parquet"), 0))
 	requireNoError(t, os.Truncate(filepath.Join(directory, "ledgers", "0000000300.parquet"), 5))
 	summary, err := node.runExport(directory, 0, 0, 0)
-	if err != nil || summary.FilesKept != 4 {
-		t.Errorf("repair: expected 4 kept files, actual summary %+v and error %v", summary, err)
+	if err != nil || summary.FilesKept != 5 {
+		t.Errorf("repair: expected 5 kept files, actual summary %+v and error %v", summary, err)
 	}
 	requireFiles(t, directory, expected)
 }
@@ -167,8 +167,8 @@ func TestParquetExportToS3(t *testing.T) {
 	location := server.GetURL(s3test.PrivateBucket, "tables")
 	_, err := node.runExport(location, 0, 150, 100)
 	requireNoError(t, err)
-	if summary, err := node.runExport(location, 0, 0, 0); err != nil || summary.FilesKept != 4 || summary.FilesWritten != 12 {
-		t.Fatalf("expected 4 kept and 12 written files, actual summary %+v and error %v", summary, err)
+	if summary, err := node.runExport(location, 0, 0, 0); err != nil || summary.FilesKept != 5 || summary.FilesWritten != 15 {
+		t.Fatalf("expected 5 kept and 15 written files, actual summary %+v and error %v", summary, err)
 	}
 	store, err := objectstore.Open(location)
 	requireNoError(t, err)

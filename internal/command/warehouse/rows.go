@@ -2,14 +2,8 @@
 package warehouse
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math/big"
 	"strings"
-
-	"github.com/stellar/go-stellar-sdk/amount"
-	"github.com/stellar/go-stellar-sdk/strkey"
-	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/query/decoded"
 	"ledgersync/internal/query/horizon"
@@ -20,9 +14,6 @@ import (
 )
 
 // A column that may be null has a pointer. With the option "optional" instead, parquet-go 0.32 writes some nulls as zero values.
-
-// Decimal is a number of stroops as a big-endian integer of 128 bits.
-type Decimal = [16]byte
 
 // LedgerRow is a row of the table ledgers.
 type LedgerRow struct {
@@ -82,35 +73,16 @@ type OperationRow struct {
 	Details              string  `parquet:"details,json"`
 }
 
-// MovementRow is a row of the table movements.
-type MovementRow struct {
-	ID                   string   `parquet:"id"`
-	TransactionID        int64    `parquet:"transaction_id,delta"`
-	OperationID          *int64   `parquet:"operation_id"`
-	Ledger               int64    `parquet:"ledger,delta"`
-	ClosedAtMilliseconds int64    `parquet:"closed_at,timestamp(millisecond),delta"`
-	Type                 string   `parquet:"type,dict"`
-	Event                *string  `parquet:"event,dict"`
-	Asset                string   `parquet:"asset,dict"`
-	Amount               *Decimal `parquet:"amount,decimal(7:38)"`
-	OversizedAmount      *string  `parquet:"oversized_amount"`
-	Sender               *string  `parquet:"sender,dict"`
-	SenderMuxedID        *uint64  `parquet:"sender_muxed_id"`
-	DebitsSender         bool     `parquet:"debits_sender"`
-	Recipient            *string  `parquet:"recipient,dict"`
-	RecipientMuxedID     *uint64  `parquet:"recipient_muxed_id"`
-	CreditsRecipient     bool     `parquet:"credits_recipient"`
-}
-
 // rowBuilder converts one ledger at a time. Its slices are valid until the next call of convertLedger.
 type rowBuilder struct {
-	networkID    chain.Hash
-	parser       *movement.Parser
-	ledger       LedgerRow
-	transactions []TransactionRow
-	operations   []OperationRow
-	movements    []MovementRow
-	buffer       []byte
+	networkID      chain.Hash
+	parser         *movement.Parser
+	ledger         LedgerRow
+	transactions   []TransactionRow
+	operations     []OperationRow
+	movements      []MovementRow
+	tokenMovements []TokenMovementRow
+	buffer         []byte
 }
 
 func (b *rowBuilder) convertLedger(ledger *chain.Ledger) error {
@@ -128,7 +100,8 @@ func (b *rowBuilder) convertLedger(ledger *chain.Ledger) error {
 		TotalCoins: convertStroops(header.TotalCoins), FeePool: convertStroops(header.FeePool),
 		BaseFee: int64(header.BaseFee), BaseReserve: int64(header.BaseReserve), MaxSetSize: int64(header.MaxTxSetSize),
 	}
-	b.transactions, b.operations, b.movements = b.transactions[:0], b.operations[:0], b.movements[:0]
+	b.transactions, b.operations = b.transactions[:0], b.operations[:0]
+	b.movements, b.tokenMovements = b.movements[:0], b.tokenMovements[:0]
 	for index := range transactions {
 		if err := b.addTransaction(&transactions[index]); err != nil {
 			return fmt.Errorf("transaction %s: %w", transactions[index].Hash, err)
@@ -160,7 +133,9 @@ func (b *rowBuilder) addTransaction(stored *ledgerview.Transaction) error {
 		}
 	}
 	b.addMovements(&row, parsed.Movements)
-	return nil
+	tokenMovements, err := movement.ListTokenMovements(stored, b.networkID)
+	b.addTokenMovements(&row, tokenMovements)
+	return err
 }
 
 func (b *rowBuilder) newTransactionRow(parsed *movement.Transaction) (TransactionRow, error) {
@@ -239,81 +214,4 @@ func (b *rowBuilder) addOperation(transaction *TransactionRow, parsed *movement.
 	row.Details, err = b.encodeFields(fields)
 	b.operations = append(b.operations, row)
 	return err
-}
-
-// addMovements numbers the movements of each operation, and the fee and its refunds, from 1.
-func (b *rowBuilder) addMovements(transaction *TransactionRow, movements []movement.Movement) {
-	counts := make([]int, transaction.OperationCount+1)
-	for index := range movements {
-		current := &movements[index]
-		parentNumber := current.OperationIndex + 1 // 0 for the transaction
-		counts[parentNumber]++
-		parentID := transaction.ID + int64(parentNumber)
-		row := newMovementRow(current)
-		row.ID = fmt.Sprintf("%019d-%010d", parentID, counts[parentNumber])
-		row.TransactionID, row.Ledger, row.ClosedAtMilliseconds = transaction.ID, transaction.Ledger, transaction.ClosedAtMilliseconds
-		if parentNumber > 0 {
-			row.OperationID = new(parentID)
-		}
-		b.movements = append(b.movements, row)
-	}
-}
-
-func newMovementRow(current *movement.Movement) MovementRow {
-	row := MovementRow{
-		Type: string(current.Type), Event: omitEmpty(current.Event), Asset: sanitizeText(current.Asset.String()),
-		Sender: omitEmpty(current.From.Unmux().String()), SenderMuxedID: getMuxedID(current.From),
-		Recipient: omitEmpty(current.To.Unmux().String()), RecipientMuxedID: getMuxedID(current.To),
-		DebitsSender:     !current.SkipsDebit && hasBalance(current.From, current.Asset),
-		CreditsRecipient: !current.SkipsCredit && hasBalance(current.To, current.Asset),
-	}
-	switch large := current.LargeAmount; {
-	case large == nil:
-		row.Amount = new(convertStroops(current.Amount))
-	case fitsDecimal(*large):
-		row.Amount = new(convertInt128(*large))
-	default:
-		row.OversizedAmount = new(amount.String128(*large))
-	}
-	return row
-}
-
-func getMuxedID(address movement.Address) *uint64 {
-	if !address.IsMuxed {
-		return nil
-	}
-	return new(address.MuxedID)
-}
-
-// hasBalance is false for no address, for the issuer of asset, and for the pool whose shares it is.
-func hasBalance(address movement.Address, asset ledgerview.Asset) bool {
-	switch address.Kind {
-	case 0:
-		return false
-	case strkey.VersionByteAccountID:
-		return !asset.IsIssuedBy(address.Key)
-	case strkey.VersionByteLiquidityPool:
-		return asset != ledgerview.NewPoolShareAsset(address.Key)
-	default:
-		return true
-	}
-}
-
-// decimalLimit is the least magnitude above the precision of a Decimal, which is the most that warehouses support.
-var decimalLimit, _ = new(big.Int).SetString("1"+strings.Repeat("0", 38), 10)
-
-func fitsDecimal(stroops xdr.Int128Parts) bool {
-	value := big.NewInt(int64(stroops.Hi))
-	value.Lsh(value, 64).Add(value, new(big.Int).SetUint64(uint64(stroops.Lo)))
-	return value.CmpAbs(decimalLimit) < 0
-}
-
-func convertStroops(stroops int64) Decimal {
-	return convertInt128(xdr.Int128Parts{Hi: xdr.Int64(stroops >> 63), Lo: xdr.Uint64(stroops)})
-}
-
-func convertInt128(stroops xdr.Int128Parts) (decimal Decimal) {
-	binary.BigEndian.PutUint64(decimal[:8], uint64(stroops.Hi))
-	binary.BigEndian.PutUint64(decimal[8:], uint64(stroops.Lo))
-	return decimal
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/big"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -105,11 +106,15 @@ func TestDuckDBReadsExtremeAmountsAndTextThatIsNotUTF8(t *testing.T) {
 			{Asset: asset, LargeAmount: &xdr.Int128Parts{Hi: 0x4b3b4ca85a86c47a, Lo: 0x098a224000000000}},
 			{Asset: asset, To: movement.Address{Kind: recipient.Kind, IsMuxed: true}},
 		})
+		builder.addTokenMovements(&builder.transactions[0], []movement.TokenMovement{
+			{Amount: big.NewInt(-20)}, {Amount: new(big.Int).Neg(decimalLimit)},
+		})
 		requireNoError(t, writer.writeRows())
 	})
 	requireRows(t, directory, "SELECT memo, hex(memo_bytes) FROM 'transactions.parquet' WHERE memo IS DISTINCT FROM ''",
 		"NULL|NULL\na\ufffdé|61FF00C3A9")
 	requireRows(t, directory, "SELECT DISTINCT details->>'name', result_code FROM 'operations.parquet'", "\"\ufffd|NULL")
+	requireRows(t, directory, "SELECT amount, length(oversized_amount) FROM 'token_movements.parquet'", "-20|NULL\nNULL|40")
 	requireRows(t, directory, "SELECT asset[:2], amount, oversized_amount, recipient_muxed_id, credits_recipient FROM 'movements.parquet'",
 		"A\ufffd|922337203685.4775807|NULL|18446744073709551615|true\n"+
 			"A\ufffd|9999999999999999999999999999999.9999999|NULL|NULL|false\n"+

@@ -16,14 +16,15 @@ import (
 
 // The names of the tables.
 const (
-	TableLedgers      = "ledgers"
-	TableTransactions = "transactions"
-	TableOperations   = "operations"
-	TableMovements    = "movements"
+	TableLedgers        = "ledgers"
+	TableTransactions   = "transactions"
+	TableOperations     = "operations"
+	TableMovements      = "movements"
+	TableTokenMovements = "token_movements"
 )
 
 // Tables lists the names of all tables.
-var Tables = []string{TableLedgers, TableTransactions, TableOperations, TableMovements}
+var Tables = []string{TableLedgers, TableTransactions, TableOperations, TableMovements, TableTokenMovements}
 
 // SchemaVersion must be raised with every change of the columns or of the rows that a ledger gives.
 const SchemaVersion = 1
@@ -83,22 +84,24 @@ func (w *tableWriter[Row]) writeRows(rows ...Row) error {
 
 // Writer writes one file of each table.
 type Writer struct {
-	builder      rowBuilder
-	ledgers      *tableWriter[LedgerRow]
-	transactions *tableWriter[TransactionRow]
-	operations   *tableWriter[OperationRow]
-	movements    *tableWriter[MovementRow]
+	builder        rowBuilder
+	ledgers        *tableWriter[LedgerRow]
+	transactions   *tableWriter[TransactionRow]
+	operations     *tableWriter[OperationRow]
+	movements      *tableWriter[MovementRow]
+	tokenMovements *tableWriter[TokenMovementRow]
 }
 
 // NewWriter returns a Writer to outputs, which has an element for each of Tables.
 func NewWriter(outputs map[string]io.Writer, networkID chain.Hash, description Description) *Writer {
 	encoded, _ := json.Marshal(description) // It has only numbers and a hash.
 	return &Writer{
-		builder:      rowBuilder{networkID: networkID, parser: movement.NewParser(networkID)},
-		ledgers:      newTableWriter[LedgerRow](outputs[TableLedgers], encoded),
-		transactions: newTableWriter[TransactionRow](outputs[TableTransactions], encoded),
-		operations:   newTableWriter[OperationRow](outputs[TableOperations], encoded),
-		movements:    newTableWriter[MovementRow](outputs[TableMovements], encoded),
+		builder:        rowBuilder{networkID: networkID, parser: movement.NewParser(networkID)},
+		ledgers:        newTableWriter[LedgerRow](outputs[TableLedgers], encoded),
+		transactions:   newTableWriter[TransactionRow](outputs[TableTransactions], encoded),
+		operations:     newTableWriter[OperationRow](outputs[TableOperations], encoded),
+		movements:      newTableWriter[MovementRow](outputs[TableMovements], encoded),
+		tokenMovements: newTableWriter[TokenMovementRow](outputs[TableTokenMovements], encoded),
 	}
 }
 
@@ -112,10 +115,11 @@ func (w *Writer) WriteLedger(ledger *chain.Ledger) error {
 
 func (w *Writer) writeRows() error {
 	return cmp.Or(w.ledgers.writeRows(w.builder.ledger), w.transactions.writeRows(w.builder.transactions...),
-		w.operations.writeRows(w.builder.operations...), w.movements.writeRows(w.builder.movements...))
+		w.operations.writeRows(w.builder.operations...), w.movements.writeRows(w.builder.movements...),
+		w.tokenMovements.writeRows(w.builder.tokenMovements...))
 }
 
 // Close writes the remaining rows and the footers. It does not close the outputs.
 func (w *Writer) Close() error {
-	return cmp.Or(w.ledgers.Close(), w.transactions.Close(), w.operations.Close(), w.movements.Close())
+	return cmp.Or(w.ledgers.Close(), w.transactions.Close(), w.operations.Close(), w.movements.Close(), w.tokenMovements.Close())
 }
