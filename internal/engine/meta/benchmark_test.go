@@ -1,6 +1,8 @@
 package meta_test
 
 import (
+	"context"
+	"io"
 	"os"
 	"syscall"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/source/pendingmerge"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -24,8 +27,18 @@ func getProcessorTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// resolvingPool is an engine.Source that can start where a merge with shadows is pending.
+type resolvingPool struct {
+	*mirror.Pool
+	*pendingmerge.Resolver
+}
+
+func (p resolvingPool) GetMergeBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	return p.GetBucket(ctx, hash, consume)
+}
+
 // BenchmarkProveChain reports the CPU time of all threads for reading a lake, checking it, and keeping the bucket list.
-// LEDGERSYNC_BENCHMARK_CHAIN names the output of sim generate and sim lake.
+// LEDGERSYNC_BENCHMARK_CHAIN names the output of sim generate and sim lake, or of a chain with contracts, whose lake is proven.
 func BenchmarkProveChain(b *testing.B) {
 	directory := os.Getenv("LEDGERSYNC_BENCHMARK_CHAIN")
 	if directory == "" {
@@ -38,25 +51,39 @@ func BenchmarkProveChain(b *testing.B) {
 	pool, err := mirror.NewPool(mirror.Config{Mirrors: []protocol.MirrorConfig{{URL: generator.GetArchiveDirectory(directory)}}})
 	requireNoError(b, err)
 	defer pool.Close()
+	lakeDirectory, start := lake.GetDirectory(directory), chain.Sequence(0)
+	if manifest.Chain.NeedsMeta() {
+		lakeDirectory, start = generator.GetContractLakeDirectory(directory), generator.GetFirstLakeLedger(&manifest.Chain).Checkpoint()
+	}
 	source := datalake.NewSource(manifest.Passphrase)
 	defer source.Close()
-	requireNoError(b, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: lake.GetDirectory(directory)}}}))
+	requireNoError(b, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: lakeDirectory}}}))
 	buckets, err := bucketlist.OpenDirectory(b.TempDir(), bucketlist.DirectoryOptions{MaxUnreferencedBytes: 1})
 	requireNoError(b, err)
-	prover := meta.New(meta.Options{Passphrase: manifest.Passphrase, Buckets: buckets, Source: pool, Meta: source})
+	fetchHeaders := func(ctx context.Context, checkpoint chain.Sequence) ([]chain.Ledger, error) {
+		ledgers, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: checkpoint})
+		return ledgers, err
+	}
 	getHeaders := func(checkpoint chain.Sequence) []chain.Ledger {
-		ledgers, _, err := pool.GetHeaders(b.Context(), mirror.HeaderRequest{Checkpoint: checkpoint})
+		ledgers, err := fetchHeaders(b.Context(), checkpoint)
 		requireNoError(b, err)
 		return ledgers
 	}
+	var startLedger *chain.Ledger
+	if start > 0 {
+		headers := getHeaders(start)
+		startLedger = &headers[len(headers)-1]
+	}
+	snapshots := resolvingPool{pool, pendingmerge.NewResolver(pool, startLedger, fetchHeaders)}
+	prover := meta.New(meta.Options{Passphrase: manifest.Passphrase, Buckets: buckets, Source: snapshots, Meta: source})
 	last := manifest.Tip.LastCheckpoint()
 	var transactionCount, metaBytes int
 	var processorTime time.Duration
 	for b.Loop() {
-		session, err := prover.Open(b.Context(), nil)
+		session, err := prover.Open(b.Context(), startLedger)
 		requireNoError(b, err)
 		processorTime -= getProcessorTime(b)
-		for checkpoint := chain.Sequence(chain.CheckpointLedgers - 1); checkpoint <= last; checkpoint += chain.CheckpointLedgers {
+		for checkpoint := (start + 1).Checkpoint(); checkpoint <= last; checkpoint += chain.CheckpointLedgers {
 			input := getHeaders(checkpoint)
 			requireNoError(b, source.GetMeta(b.Context(), input))
 			batch, err := session.Advance(b.Context(), input, last)

@@ -16,25 +16,34 @@ func listFinalEntries(meta []byte) (map[string][]byte, error) {
 
 // isUnrecordedSetting reports whether key names a config setting that changes without meta, and that no query serves.
 func isUnrecordedSetting(key []byte) bool {
-	return bytes.Equal(key, encodeSettingKey(xdr.ConfigSettingIdConfigSettingLiveSorobanStateSizeWindow)) ||
-		bytes.Equal(key, encodeSettingKey(xdr.ConfigSettingIdConfigSettingEvictionIterator))
+	return getKeyType(key) == xdr.LedgerEntryTypeConfigSetting &&
+		(bytes.Equal(key, encodeSettingKey(xdr.ConfigSettingIdConfigSettingLiveSorobanStateSizeWindow)) ||
+			bytes.Equal(key, encodeSettingKey(xdr.ConfigSettingIdConfigSettingEvictionIterator)))
 }
 
-// checkFinalEntries requires that queries derive from meta, the canonical form of what c has applied, the values that the bucket list hash proves.
-func (c *changeSet) checkFinalEntries(meta []byte) error {
-	served := make([]ledgerview.FinalEntry, len(c.entries))
-	err := ledgerview.FillFinalEntries(meta, func(key []byte) *ledgerview.FinalEntry {
-		if index, isTracked := c.indexes[string(key)]; isTracked && !isUnrecordedSetting(key) {
-			return &served[index]
-		}
-		return nil
-	})
-	if err != nil {
-		return err
+// finalEntries holds what queries derive from the canonical meta for each entry of a changeSet that has applied it.
+type finalEntries struct {
+	changes *changeSet
+	served  []ledgerview.FinalEntry
+}
+
+func (c *changeSet) newFinalEntries() finalEntries {
+	return finalEntries{c, make([]ledgerview.FinalEntry, len(c.entries))}
+}
+
+// locate is a ledgerview.FinalEntryTable.
+func (f finalEntries) locate(key []byte) *ledgerview.FinalEntry {
+	if index, isTracked := f.changes.indexes[string(key)]; isTracked && !isUnrecordedSetting(key) {
+		return &f.served[index]
 	}
-	for index := range c.entries {
-		entry := &c.entries[index]
-		if served[index].IsChanged && !bytes.Equal(served[index].Value, entry.value) {
+	return nil
+}
+
+// check requires that the filled entries have the values that the bucket list hash proves.
+func (f finalEntries) check() error {
+	for index := range f.changes.entries {
+		entry := &f.changes.entries[index]
+		if f.served[index].IsChanged && !bytes.Equal(f.served[index].Value, entry.value) {
 			return newChangeError(entry.key, "its final value in the meta differs from the state after the ledger")
 		}
 	}

@@ -366,7 +366,9 @@ func TestValuesThatResultsLackFollowFromTheEnvelopes(t *testing.T) {
 			}
 			forged := ledger
 			forged.Meta = f.Encode()
-			if err := effects.Check(&forged, networkID, binary.BigEndian.Uint32(ledger.Header[32:]), false); err == nil || !strings.Contains(err.Error(), test.expected) {
+			version := binary.BigEndian.Uint32(ledger.Header[32:])
+			if err := effects.Check(&forged, movement.NewParser(networkID), version, false, nil); err == nil ||
+				!strings.Contains(err.Error(), test.expected) {
 				t.Errorf("%s in ledger %d: expected an error about %q, actual %v", operationType, ledger.Sequence, test.expected, err)
 			}
 			delete(tests, operationType)

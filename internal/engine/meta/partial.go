@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/movement"
 )
 
 // PartialChecker checks consecutive ledgers for which there is no snapshot: each
@@ -39,7 +40,7 @@ func checkEffects(ledger *chain.Ledger, parsed *ledgermeta.Ledger, networkID cha
 	}
 	amended := *ledger
 	amended.Meta = parsed.Encode()
-	return effects.Check(&amended, networkID, header.GetApplyVersion(), len(parsed.Upgrades) > 0)
+	return effects.Check(&amended, movement.NewParser(networkID), header.GetApplyVersion(), len(parsed.Upgrades) > 0, nil)
 }
 
 // Check checks the next ledger, which ledgermeta.Canonicalize has returned. The error is an *engine.InvalidMetaError.

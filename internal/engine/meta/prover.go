@@ -22,6 +22,8 @@ import (
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
 )
 
 // Prover proves the meta of consecutive ledgers. It is not safe for concurrent use.
@@ -31,6 +33,7 @@ type Prover struct {
 	state     state
 	parsed    ledgermeta.Ledger
 	changes   changeSet
+	parser    *movement.Parser // nil until the first ledger
 	// repairs is added to the hot archive batch of the next ledger.
 	repairs []bucketlist.Change
 	// refutedLiveHashes holds the hash of the live list in each state that the last call found not to match the header.
@@ -95,7 +98,7 @@ func (p *Prover) proveLedger(ledger *chain.Ledger, isTrusted bool) error {
 		return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
 	}
 	closed.Meta, closed.Method = p.parsed.Encode(), chain.MethodProvenMeta
-	effectsErr, finalEntriesErr := effects.Check(&closed, p.networkID, p.state.version, len(p.parsed.Upgrades) > 0), p.changes.checkFinalEntries(closed.Meta)
+	effectsErr, finalEntriesErr := p.checkServedValues(&closed)
 	if err := cmp.Or(effectsErr, finalEntriesErr); err != nil {
 		closed.HasProvenFinalEntries = finalEntriesErr == nil
 		if closed.Method = chain.MethodTrustedMeta; !isTrusted {
@@ -107,6 +110,20 @@ func (p *Prover) proveLedger(ledger *chain.Ledger, isTrusted bool) error {
 	p.state, p.repairs = next, nil
 	*ledger = closed
 	return nil
+}
+
+// checkServedValues checks what queries derive from closed, whose meta p.changes has applied.
+func (p *Prover) checkServedValues(closed *chain.Ledger) (effectsErr, finalEntriesErr error) {
+	if p.parser == nil {
+		p.parser = movement.NewParser(p.networkID)
+	}
+	served := p.changes.newFinalEntries()
+	effectsErr = effects.Check(closed, p.parser, p.state.version, len(p.parsed.Upgrades) > 0, served.locate)
+	if effectsErr != nil {
+		served = p.changes.newFinalEntries()
+		finalEntriesErr = ledgerview.FillFinalEntries(closed.Meta, served.locate)
+	}
+	return effectsErr, cmp.Or(finalEntriesErr, served.check())
 }
 
 // parseMeta sets p.parsed, and returns the records that it holds if they match anchored.

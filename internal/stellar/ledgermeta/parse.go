@@ -81,7 +81,7 @@ func (p *parser) readLedger() {
 	}
 	l.MeanStateSizeBytes = p.ReadUint64()
 	for range p.ReadUint32() {
-		l.EvictedKeys = append(l.EvictedKeys, xdrcursor.ReadValue[xdr.LedgerKeyView](&p.Cursor))
+		l.EvictedKeys = append(l.EvictedKeys, p.ReadKey())
 	}
 	slices.SortFunc(l.EvictedKeys, bucketlist.CompareKeys)
 }
@@ -160,7 +160,7 @@ func (p *parser) readChanges() []Change {
 	for range p.ReadUint32() {
 		change := Change{Type: xdr.LedgerEntryChangeType(p.ReadUint32())}
 		if change.Type == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
-			change.Key = xdrcursor.ReadValue[xdr.LedgerKeyView](&p.Cursor)
+			change.Key = p.ReadKey()
 		} else {
 			change.Entry = p.ReadEntry()
 			keyStart := len(l.keys)

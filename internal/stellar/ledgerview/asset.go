@@ -58,13 +58,15 @@ func ParseAsset(text string) (Asset, error) {
 	if strings.EqualFold(text, "XLM") || text == "native" {
 		return NativeAsset, nil
 	}
-	if poolID, err := chain.ParseHash(text); err == nil {
-		return NewPoolShareAsset(poolID), nil
-	}
-	if poolID, err := strkey.Decode(strkey.VersionByteLiquidityPool, text); err == nil && len(poolID) == 32 {
-		return NewPoolShareAsset([32]byte(poolID)), nil
-	}
 	separator := strings.LastIndexByte(text, ':')
+	if separator < 0 { // A failed attempt records a stack trace, which each event of an asset contract would pay for.
+		if poolID, err := chain.ParseHash(text); err == nil {
+			return NewPoolShareAsset(poolID), nil
+		}
+		if poolID, err := strkey.Decode(strkey.VersionByteLiquidityPool, text); err == nil && len(poolID) == 32 {
+			return NewPoolShareAsset([32]byte(poolID)), nil
+		}
+	}
 	issuer, err := strkey.Decode(strkey.VersionByteAccountID, text[separator+1:])
 	if err != nil || len(issuer) != 32 || separator < 1 || separator > 12 {
 		return "", fmt.Errorf("asset is %.100q, expected XLM, CODE:ISSUER with a code of 1 to 12 characters and an issuer that starts with G, or a liquidity pool ID", text)

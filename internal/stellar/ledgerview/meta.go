@@ -94,7 +94,7 @@ func (w *metaWalker) walkLedgerEnd(version uint32) {
 	xdrcursor.ReadValue[xdr.LedgerCloseMetaV1ScpInfoView](&w.Cursor)
 	xdrcursor.ReadValue[xdr.Uint64View](&w.Cursor) // totalByteSizeOfLiveSorobanState
 	for range w.ReadUint32() {
-		w.change = Change{Stage: StageEviction, Key: xdrcursor.ReadValue[xdr.LedgerKeyView](&w.Cursor)}
+		w.change = Change{Stage: StageEviction, Key: w.ReadKey()}
 		w.VisitChange(&w.change)
 	}
 }
@@ -164,7 +164,7 @@ func (w *metaWalker) walkChanges(stage Stage) []byte {
 		changeType := xdr.LedgerEntryChangeType(w.ReadAtMost(uint32(xdr.LedgerEntryChangeTypeLedgerEntryRestored), "LedgerEntryChange type"))
 		var key, entry []byte
 		if changeType == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
-			key = xdrcursor.ReadValue[xdr.LedgerKeyView](&w.Cursor)
+			key = w.ReadKey()
 		} else {
 			entry = w.ReadEntry()
 		}
@@ -284,15 +284,21 @@ type FinalEntry struct {
 	rank      Stage
 }
 
-// FillFinalEntries is GetFinalEntries for a caller that has a table of the keys. locate returns nil for a key that does not match.
-func FillFinalEntries(meta []byte, locate func(key []byte) *FinalEntry) error {
+// FinalEntryTable returns the element for a LedgerKey in a caller's table, or nil for a key that does not match.
+type FinalEntryTable func(key []byte) *FinalEntry
+
+// FillFinalEntries is GetFinalEntries for a caller that has a table of the keys.
+func FillFinalEntries(meta []byte, table FinalEntryTable) error {
 	walker := metaWalker{Cursor: meta}
-	walker.VisitChange = func(change *Change) {
-		if entry := locate(change.Key); entry != nil && walker.supersedes(change, entry.rank, entry.Value) {
-			*entry = FinalEntry{IsChanged: true, Value: change.After, rank: walker.getRank()}
-		}
-	}
+	walker.VisitChange = func(change *Change) { walker.updateFinalEntry(table, change) }
 	return walker.tryWalkLedger()
+}
+
+// updateFinalEntry records change, the current one, in table.
+func (w *metaWalker) updateFinalEntry(table FinalEntryTable, change *Change) {
+	if entry := table(change.Key); entry != nil && w.supersedes(change, entry.rank, entry.Value) {
+		*entry = FinalEntry{IsChanged: true, Value: change.After, rank: w.getRank()}
+	}
 }
 
 // isShorterExtension reports whether change extends a TTL by less than current

@@ -117,11 +117,7 @@ func FindTransaction(ledger *chain.Ledger, networkID, hash chain.Hash) (Transact
 
 // GetTransactions returns the transactions of ledger in apply order.
 func GetTransactions(ledger *chain.Ledger, networkID chain.Hash) ([]Transaction, error) {
-	transactions := make([]Transaction, 0, min(archive.CountResults(ledger.Results), len(ledger.Results)/len(chain.Hash{})))
-	err := walkResults(ledger.Results, func(transaction Transaction) bool {
-		transactions = append(transactions, transaction)
-		return true
-	})
+	transactions, err := listResults(ledger.Results)
 	if err == nil && len(transactions) > 0 {
 		err = completeTransactions(ledger, networkID, transactions)
 	}
@@ -129,6 +125,56 @@ func GetTransactions(ledger *chain.Ledger, networkID chain.Hash) ([]Transaction,
 		return nil, fmt.Errorf("read transactions of ledger %d: %w", ledger.Sequence, err)
 	}
 	return transactions, nil
+}
+
+func listResults(record []byte) ([]Transaction, error) {
+	transactions := make([]Transaction, 0, min(archive.CountResults(record), len(record)/len(chain.Hash{})))
+	err := VisitResults(record, func(transaction Transaction) { transactions = append(transactions, transaction) })
+	return transactions, err
+}
+
+// LedgerVisitor receives the parts of a ledger with meta.
+type LedgerVisitor struct {
+	// MetaVisitor receives the whole meta. Its VisitChange must be set.
+	MetaVisitor
+	// VisitTransaction follows the calls for that transaction's meta. It gets no CoreForm.
+	VisitTransaction func(*Transaction)
+	// FinalEntries, if set, is filled as by FillFinalEntries.
+	FinalEntries FinalEntryTable
+}
+
+// VisitLedger is GetTransactions, VisitLedgerMeta and FillFinalEntries in one pass over the meta.
+func VisitLedger(ledger *chain.Ledger, networkID chain.Hash, visitor LedgerVisitor) error {
+	transactions, err := listResults(ledger.Results)
+	if err == nil {
+		err = setEnvelopes(ledger.Transactions, networkID, transactions)
+	}
+	walker, visitedCount := metaWalker{Cursor: ledger.Meta, MetaVisitor: visitor.MetaVisitor}, 0
+	walker.visitTransaction = func(feeChanges, meta, refundChanges []byte) bool {
+		if visitedCount++; visitedCount <= len(transactions) {
+			current := &transactions[visitedCount-1]
+			current.FeeChanges, current.Meta, current.RefundChanges = feeChanges, meta, refundChanges
+			current.IsContractTransaction = walker.isContractTransaction(current.Index)
+			visitor.VisitTransaction(current)
+		}
+		return true
+	}
+	if visitor.FinalEntries != nil {
+		walker.VisitChange = func(change *Change) {
+			walker.updateFinalEntry(visitor.FinalEntries, change)
+			visitor.VisitChange(change)
+		}
+	}
+	if err == nil {
+		err = walker.tryWalkLedger()
+	}
+	if err == nil && visitedCount != len(transactions) {
+		err = fmt.Errorf("LedgerCloseMeta has %d transactions, expected %d", visitedCount, len(transactions))
+	}
+	if err != nil {
+		return fmt.Errorf("read transactions of ledger %d: %w", ledger.Sequence, err)
+	}
+	return nil
 }
 
 // completeTransactions sets the envelopes and meta of transactions, which are
@@ -157,9 +203,13 @@ func completeTransactions(ledger *chain.Ledger, networkID chain.Hash, transactio
 	form, err := ledgermeta.SelectForm(walker.header, walker.set)
 	for i := range transactions {
 		transactions[i].CoreForm = form.GetTransactionForm(transactions[i].Index)
-		transactions[i].IsContractTransaction = walker.set.IsGeneralized && transactions[i].Index >= walker.set.ClassicCount
+		transactions[i].IsContractTransaction = walker.isContractTransaction(transactions[i].Index)
 	}
 	return err
+}
+
+func (w *metaWalker) isContractTransaction(index int) bool {
+	return w.set.IsGeneralized && index >= w.set.ClassicCount
 }
 
 // setEnvelopes matches envelopes to results by hash, because a transaction set

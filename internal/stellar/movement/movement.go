@@ -94,6 +94,7 @@ type Parser struct {
 	transaction Transaction
 	decoder     *xdr.BytesDecoder
 	visitor     ledgerview.MetaVisitor // fills transaction
+	summary     summaryDecoder
 }
 
 // NewParser returns a Parser for the transactions of one network.
@@ -109,24 +110,39 @@ func NewParser(networkID chain.Hash) *Parser {
 
 // Parse is the function Parse with a result that is valid until the next call.
 func (p *Parser) Parse(stored *ledgerview.Transaction) (*Transaction, error) {
+	p.resetTransaction()
 	t := &p.transaction
-	*t = Transaction{Stored: stored, networkID: t.networkID, Movements: t.Movements[:0], Changes: t.Changes[:0], contractEvents: t.contractEvents[:0]}
-	if err := t.decode(p.decoder, p.visitor); err != nil {
-		return nil, fmt.Errorf("decode transaction %s: %w", stored.Hash, err)
+	t.Stored = stored
+	err := t.decodeWhole(p.decoder)
+	if err == nil && stored.Meta != nil {
+		if err = stored.VisitMeta(p.visitor); err == nil {
+			err = t.addAllMovements()
+		}
+	}
+	return t.finishParsing(err)
+}
+
+func (p *Parser) resetTransaction() {
+	t := &p.transaction
+	*t = Transaction{networkID: t.networkID, Movements: t.Movements[:0], Changes: t.Changes[:0], contractEvents: t.contractEvents[:0]}
+}
+
+func (t *Transaction) finishParsing(err error) (*Transaction, error) {
+	if err != nil {
+		return nil, fmt.Errorf("decode transaction %s: %w", t.Stored.Hash, err)
 	}
 	return t, nil
 }
 
-func (t *Transaction) decode(decoder *xdr.BytesDecoder, visitor ledgerview.MetaVisitor) error {
+func (t *Transaction) decodeWhole(decoder *xdr.BytesDecoder) error {
 	if _, err := decoder.DecodeBytes(&t.Envelope, t.Stored.Envelope); err != nil {
 		return err
 	}
-	if _, err := decoder.DecodeBytes(&t.Result, t.Stored.Result); err != nil || t.Stored.Meta == nil {
-		return err
-	}
-	if err := t.Stored.VisitMeta(visitor); err != nil {
-		return err
-	}
+	_, err := decoder.DecodeBytes(&t.Result, t.Stored.Result)
+	return err
+}
+
+func (t *Transaction) addAllMovements() error {
 	t.addFee()
 	if t.Result.Successful() {
 		results, _ := t.Result.OperationResults()

@@ -55,9 +55,12 @@ func (w words) skipMuxedAccount(offset int) int {
 func (w words) skipEnvelope(offset int) int {
 	switch xdr.EnvelopeType(w.getWord(offset)) {
 	case xdr.EnvelopeTypeEnvelopeTypeTxV0:
-		return w.skipTransaction(offset + accountIDBytes)
+		return w.skipSignatures(w.skipZero(w.skipOperations(w.skipToOperations(offset+accountIDBytes)), 4))
 	case xdr.EnvelopeTypeEnvelopeTypeTx:
-		return w.skipTransaction(w.skipMuxedAccount(offset + 4))
+		if offset = w.skipOperations(w.skipToOperations(w.skipMuxedAccount(offset + 4))); w.getWord(offset) == 1 {
+			return w.skipSignatures(w.skipResources(offset + 4))
+		}
+		return w.skipSignatures(w.skipZero(offset, 4))
 	case xdr.EnvelopeTypeEnvelopeTypeTxFeeBump:
 		if offset = w.skipMuxedAccount(offset+4) + 8; xdr.EnvelopeType(w.getWord(offset)) == xdr.EnvelopeTypeEnvelopeTypeTx {
 			return w.skipSignatures(w.skipZero(w.skipEnvelope(offset), 4))
@@ -66,8 +69,8 @@ func (w words) skipEnvelope(offset int) int {
 	return unmeasured
 }
 
-// skipTransaction skips what follows the source account in an envelope of type 0 or 2, whose time bounds have the same form.
-func (w words) skipTransaction(offset int) int {
+// skipToOperations starts after the source account in an envelope of type 0 or 2, whose time bounds have the same form.
+func (w words) skipToOperations(offset int) int {
 	if offset += 4 + 8; w.getWord(offset) == 1 { // after the fee and the sequence number
 		offset += 4 + 8 + 8
 	} else {
@@ -83,6 +86,10 @@ func (w words) skipTransaction(offset int) int {
 	default:
 		offset = w.skipZero(offset, 4)
 	}
+	return offset
+}
+
+func (w words) skipOperations(offset int) int {
 	count := w.getWord(offset)
 	if count > maxOperations {
 		return unmeasured
@@ -90,7 +97,7 @@ func (w words) skipTransaction(offset int) int {
 	for offset += 4; count > 0 && offset < unmeasured; count-- {
 		offset = w.skipOperation(offset)
 	}
-	return w.skipSignatures(w.skipZero(offset, 4))
+	return offset
 }
 
 func (w words) skipSignatures(offset int) int {
@@ -126,6 +133,8 @@ func (w words) skipOperation(offset int) int {
 		return w.skipZero(offset, 4+hashBytes)
 	case xdr.OperationTypeEndSponsoringFutureReserves:
 		return offset
+	case xdr.OperationTypeInvokeHostFunction:
+		return w.skipHostFunctionOp(offset)
 	default:
 		return unmeasured
 	}
@@ -142,7 +151,19 @@ func (w words) skipPath(offset int) int {
 	return offset
 }
 
+func isFeeBumpCode(code xdr.TransactionResultCode) bool {
+	return code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess || code == xdr.TransactionResultCodeTxFeeBumpInnerFailed
+}
+
 func (w words) skipResult(offset int) int {
+	if isFeeBumpCode(xdr.TransactionResultCode(w.getWord(offset + 8))) {
+		return w.skipZero(w.skipInnerResult(offset+8+4+hashBytes), 4)
+	}
+	return w.skipInnerResult(offset)
+}
+
+// skipInnerResult skips a TransactionResult or an InnerTransactionResult that has the results of operations.
+func (w words) skipInnerResult(offset int) int {
 	code := xdr.TransactionResultCode(w.getWord(offset + 8))
 	if code != xdr.TransactionResultCodeTxSuccess && code != xdr.TransactionResultCodeTxFailed {
 		return unmeasured
@@ -169,6 +190,7 @@ var lowestCodes = [...]int32{
 	xdr.OperationTypeClaimClaimableBalance:         int32(xdr.ClaimClaimableBalanceResultCodeClaimClaimableBalanceNotAuthorized),
 	xdr.OperationTypeBeginSponsoringFutureReserves: int32(xdr.BeginSponsoringFutureReservesResultCodeBeginSponsoringFutureReservesRecursive),
 	xdr.OperationTypeEndSponsoringFutureReserves:   int32(xdr.EndSponsoringFutureReservesResultCodeEndSponsoringFutureReservesNotSponsored),
+	xdr.OperationTypeInvokeHostFunction:            int32(xdr.InvokeHostFunctionResultCodeInvokeHostFunctionInsufficientRefundableFee),
 }
 
 func (w words) skipOperationResult(offset int) int {
@@ -186,6 +208,10 @@ func (w words) skipOperationResult(offset int) int {
 	case xdr.OperationTypeManageSellOffer, xdr.OperationTypeManageBuyOffer:
 		if code == 0 {
 			return w.skipOfferEffect(w.skipClaims(offset))
+		}
+	case xdr.OperationTypeInvokeHostFunction:
+		if code == 0 {
+			return offset + hashBytes
 		}
 	}
 	return offset

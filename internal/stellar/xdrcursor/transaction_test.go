@@ -13,26 +13,35 @@ import (
 	goxdr "github.com/xdrpp/goxdr/xdr"
 )
 
+func decodeValue[Value any, Pointer interface {
+	*Value
+	xdr.DecoderFrom
+}](data []byte) (sizeBytes int, _ error) {
+	return xdr.NewBytesDecoder().DecodeBytes(Pointer(new(Value)), data)
+}
+
 // Each random value that is measured without the SDK is also truncated at every word, and has every word replaced.
 func TestMeasuredTransactionsAgreeWithTheSDK(t *testing.T) {
 	for name, test := range map[string]struct {
 		shape       goxdr.XdrType
 		skip        func(words, int) int
-		readWithSDK func(*Cursor) []byte
+		readWithSDK func([]byte) (sizeBytes int, _ error)
 	}{
-		"envelope":         {new(gxdr.TransactionEnvelope), words.skipEnvelope, ReadValue[xdr.TransactionEnvelopeView]},
-		"operation":        {new(gxdr.Operation), words.skipOperation, ReadValue[xdr.OperationView]},
-		"result":           {new(gxdr.TransactionResult), words.skipResult, ReadValue[xdr.TransactionResultView]},
-		"operation result": {new(gxdr.OperationResult), words.skipOperationResult, ReadValue[xdr.OperationResultView]},
+		"envelope":         {new(gxdr.TransactionEnvelope), words.skipEnvelope, decodeValue[xdr.TransactionEnvelope]},
+		"operation":        {new(gxdr.Operation), words.skipOperation, decodeValue[xdr.Operation]},
+		"result":           {new(gxdr.TransactionResult), words.skipResult, decodeValue[xdr.TransactionResult]},
+		"operation result": {new(gxdr.OperationResult), words.skipOperationResult, decodeValue[xdr.OperationResult]},
+		"key":              {new(gxdr.LedgerKey), words.skipKey, decodeValue[xdr.LedgerKey]},
+		"resources":        {new(gxdr.SorobanTransactionData), words.skipResources, decodeValue[xdr.SorobanTransactionData]},
+		"authorization":    {new(gxdr.SorobanAuthorizationEntry), words.skipAuthorization, decodeValue[xdr.SorobanAuthorizationEntry]},
 	} {
 		compareSizes := func(data []byte) (isMeasured bool) {
 			actual := test.skip(data, 0)
 			if actual > len(data) {
 				return false
 			}
-			var expected []byte
-			if err := Try(func() { expected = test.readWithSDK(new(Cursor(data))) }); err != nil || len(expected) != actual {
-				t.Fatalf("%s %x: expected %d bytes and error %v, actual %d", name, data, len(expected), err, actual)
+			if expected, err := test.readWithSDK(data); err != nil || expected != actual {
+				t.Fatalf("%s %x: expected %d bytes and error %v, actual %d", name, data, expected, err, actual)
 			}
 			return true
 		}

@@ -33,42 +33,39 @@ type checker struct {
 	// baseFees is nil until a Soroban transaction needs it.
 	baseFees    []int64
 	differences differences
-	parser      *movement.Parser
 }
 
-func newChecker(networkID chain.Hash, version uint32, record []byte) *checker {
-	return &checker{version: version, record: record, differences: differences{}, parser: movement.NewParser(networkID)}
+func newChecker(version uint32, record []byte) *checker {
+	return &checker{version: version, record: record, differences: differences{}}
 }
 
 // Check returns an error if the meta of ledger contradicts its transactions and results.
 // The meta is canonical, and version is the protocol before the ledger's upgrades.
-func Check(ledger *chain.Ledger, networkID chain.Hash, version uint32, hasUpgrades bool) error {
-	transactions, err := ledgerview.GetTransactions(ledger, networkID)
-	if err != nil {
-		return err
-	}
-	c := newChecker(networkID, version, ledger.Transactions)
-	for index := range transactions {
-		if err := c.checkTransaction(&transactions[index]); err != nil {
-			return fmt.Errorf("transaction %s: %w", transactions[index].Hash, err)
+// If it returns nil it has filled finalEntries, which may be nil, as ledgerview.FillFinalEntries does.
+func Check(ledger *chain.Ledger, parser *movement.Parser, version uint32, hasUpgrades bool, finalEntries ledgerview.FinalEntryTable) error {
+	c := newChecker(version, ledger.Transactions)
+	err := parser.VisitSummaries(ledger, finalEntries, func(transaction *movement.Transaction) error {
+		if err := c.checkTransaction(transaction); err != nil {
+			return fmt.Errorf("transaction %s: %w", transaction.Stored.Hash, err)
 		}
-	}
-	if !hasUpgrades {
 		return nil
+	})
+	if err != nil || !hasUpgrades {
+		return err
 	}
 	return checkUpgrades(ledger.Meta)
 }
 
 // CheckClassic is Check for one transaction that is no Soroban transaction.
 func CheckClassic(stored *ledgerview.Transaction, networkID chain.Hash, version uint32) error {
-	return newChecker(networkID, version, nil).checkTransaction(stored)
-}
-
-func (c *checker) checkTransaction(stored *ledgerview.Transaction) error {
-	transaction, err := c.parser.Parse(stored)
+	transaction, err := movement.Parse(stored, networkID)
 	if err != nil {
 		return err
 	}
+	return newChecker(version, nil).checkTransaction(transaction)
+}
+
+func (c *checker) checkTransaction(transaction *movement.Transaction) error {
 	// All other events follow from what Parse has decoded.
 	if slices.ContainsFunc(transaction.Envelope.Operations(), func(operation xdr.Operation) bool {
 		return operation.Body.Type == xdr.OperationTypeAllowTrust || operation.Body.Type == xdr.OperationTypeSetTrustLineFlags
