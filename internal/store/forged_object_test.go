@@ -38,7 +38,6 @@ func testObjectOfAnotherHashIsNotServedAndIsReplaced(t *testing.T) {
 			t.Error("expected an error before the first byte of the bucket, actual a file")
 		}
 	}
-	stores[0].reader.CheckSegments(t.Context(), ledgers)
 	stores[0].waitForDiskProblem("hash mismatch")
 	stores[0].waitForSegments()
 	stores[0].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: ledgers, Sources: []protocol.Member{stores[1].Member}}}})

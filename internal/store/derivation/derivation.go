@@ -51,6 +51,8 @@ type Source interface {
 	// OpenStoredFile returns a file of the segment that contains checkpoint, for
 	// segment.DecodeFile, or else the description of a bucket with segment.StorageMerge.
 	OpenStoredFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (io.ReadSeeker, *segment.BucketInfo, error)
+	// CheckSegment recomputes the hashes of each replica of the segment that contains checkpoint, so that a damaged one is repaired.
+	CheckSegment(ctx context.Context, checkpoint chain.Sequence)
 }
 
 // Options configures a Deriver.
@@ -83,6 +85,9 @@ type Deriver struct {
 	measurements  singleflight.Group[chain.Hash, int64]
 	measuredSizes *lru.Cache[chain.Hash, int64]
 
+	// recentChecks holds the checkpoints for which StartCheck has no effect.
+	recentChecks sync.Map
+
 	spools spoolTable
 	// A request that merges at most maxSerialBucketBytes has one of boundedSlots, so that it never waits for a longer one.
 	boundedSlots, unboundedSlots *slotPool
@@ -111,6 +116,15 @@ func (d *Deriver) Close() {
 	d.startMutex.Unlock()
 	d.background.Wait()
 	d.spools.closeIdle(0)
+}
+
+// StartTask calls work in the background with a context that ends at Close, which waits for it. After Close it does nothing.
+func (d *Deriver) StartTask(work func(context.Context)) {
+	d.startMutex.Lock()
+	defer d.startMutex.Unlock()
+	if d.ctx.Err() == nil {
+		d.background.Go(func() { work(d.ctx) })
+	}
 }
 
 // runTracked calls work with a context that also ends at Close, which waits for it.

@@ -33,6 +33,8 @@ type testSource struct {
 	buckets  []segment.BucketInfo
 	// replaceFile, if not nil, may return other content for a stored bucket.
 	replaceFile func(hash chain.Hash) io.ReadSeeker
+	// checked holds the checkpoints of the calls of CheckSegment.
+	checked sync.Map
 }
 
 func newTestSource(t *testing.T, source *segmenttest.Chain) *testSource {
@@ -71,6 +73,10 @@ func (s *testSource) OpenStoredFile(_ context.Context, name archive.File, checkp
 	}
 	file, err := reader.OpenFile(name)
 	return file, file.External, err
+}
+
+func (s *testSource) CheckSegment(_ context.Context, checkpoint chain.Sequence) {
+	s.checked.Store(checkpoint, nil)
 }
 
 func newTestDeriver(t *testing.T, source Source, maxMemoryBucketBytes, cacheBytes int64) (*Deriver, *memfs.FS) {

@@ -26,6 +26,7 @@ var errTooLarge = errors.New("the bucket is too large for memory")
 type job struct {
 	*Deriver
 	mergeCount atomic.Int32
+	stored     storedInputs
 }
 
 func (d *Deriver) newJob() *job { return &job{Deriver: d} }
@@ -89,39 +90,40 @@ func wrapError(bucket segment.BucketInfo, err error) error {
 // deriveContent writes a derived bucket. The content is proven only if it returns nil.
 func (j *job) deriveContent(ctx context.Context, output io.Writer, bucket segment.BucketInfo) error {
 	if bucket.Storage == segment.StorageLedgers {
-		return writeProven(ctx, output, bucket, func(output io.Writer) error { return j.copyFromSegment(ctx, output, bucket) })
-	}
-	return writeProven(ctx, output, bucket, func(output io.Writer) error {
-		inputs, err := j.openMergeInputs(ctx, bucket)
+		stored, err := j.openStoredBucket(ctx, bucket)
 		if err != nil {
-			return err
+			return wrapError(bucket, err)
 		}
-		return mergeInputs(output, bucket, inputs)
-	})
+		return j.writeProven(ctx, output, bucket, func(output io.Writer) error { return decodeBucket(output, stored) })
+	}
+	inputs, err := j.openMergeInputs(ctx, bucket)
+	if err != nil {
+		return wrapError(bucket, err)
+	}
+	return j.writeProven(ctx, output, bucket, func(output io.Writer) error { return mergeInputs(output, bucket, inputs) })
 }
 
 // writeProven passes on what write produces until ctx ends, and returns nil only if that has the hash of bucket.
-func writeProven(ctx context.Context, output io.Writer, bucket segment.BucketInfo, write func(io.Writer) error) error {
+// If only the content of the stored inputs can explain a failure, it has their segments checked.
+func (j *job) writeProven(ctx context.Context, output io.Writer, bucket segment.BucketInfo, write func(io.Writer) error) error {
 	hasher := sha256.New()
-	err := write(writerFunc(func(data []byte) (int, error) {
-		if err := ctx.Err(); err != nil {
-			return 0, err
+	var outputErr error
+	err := write(writerFunc(func(data []byte) (count int, _ error) {
+		if outputErr = ctx.Err(); outputErr == nil {
+			hasher.Write(data)
+			count, outputErr = output.Write(data)
 		}
-		hasher.Write(data)
-		return output.Write(data)
+		return count, outputErr
 	}))
 	if actual := chain.Hash(hasher.Sum(nil)); err == nil && actual != bucket.Hash {
 		err = fmt.Errorf("%w: actual %s", archive.ErrHashMismatch, actual)
 	}
-	return wrapError(bucket, err)
-}
-
-func (j *job) copyFromSegment(ctx context.Context, output io.Writer, bucket segment.BucketInfo) error {
-	stored, err := j.openStoredBucket(ctx, bucket)
-	if err != nil {
-		return err
+	if err != nil && outputErr == nil && ctx.Err() == nil {
+		for _, checkpoint := range j.stored.listSuspects() {
+			j.StartCheck(checkpoint)
+		}
 	}
-	return decodeBucket(output, stored)
+	return wrapError(bucket, err)
 }
 
 func (j *job) openStoredBucket(ctx context.Context, bucket segment.BucketInfo) (io.Reader, error) {
@@ -129,7 +131,7 @@ func (j *job) openStoredBucket(ctx context.Context, bucket segment.BucketInfo) (
 	if merge != nil {
 		return nil, errors.New("another replica of its segment has it as a merge")
 	}
-	return stored, err
+	return j.stored.addInput(bucket.Checkpoint, stored), err
 }
 
 func decodeBucket(output io.Writer, stored io.Reader) error {
@@ -196,7 +198,7 @@ func (j *job) openInput(ctx context.Context, hash chain.Hash, checkpoint chain.S
 	if !bucket.IsDerived() {
 		stored, merge, err := j.options.Source.OpenStoredFile(ctx, getBucketFile(hash), bucket.Checkpoint)
 		if merge == nil {
-			return []input{{stored: stored}}, err
+			return []input{{stored: j.stored.addInput(bucket.Checkpoint, stored)}}, err
 		}
 		bucket = *merge // from a replica of a later format version
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
+	"testing/iotest"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -45,8 +46,23 @@ func TestObjectIsServedAsItsArchiveFile(t *testing.T) {
 			t.Errorf("serial limit %d: the seekable file differs; error %v", maxSerialBytes, err)
 		}
 	}
-	bucket.Hash[0]++
-	if _, err := readBucket(newStreamingDeriver(t, source), bucket); !errors.Is(err, archive.ErrHashMismatch) {
-		t.Errorf("expected ErrHashMismatch for an object with other content, actual %v", err)
+	requireFailure := func(situation string, expectedErr error, expectsCheck bool) {
+		d := newStreamingDeriver(t, source)
+		_, err := readBucket(d, bucket)
+		d.Close() // It waits for the check.
+		if _, isChecked := source.checked.Load(bucket.Checkpoint); !errors.Is(err, expectedErr) || isChecked != expectsCheck {
+			t.Errorf("%s: expected the error %q and a check %t, actual %v and %t", situation, expectedErr, expectsCheck, err, isChecked)
+		}
 	}
+	readIntact := source.replaceFile
+	source.replaceFile = func(chain.Hash) io.ReadSeeker {
+		return struct {
+			io.Reader
+			io.Seeker
+		}{Reader: iotest.ErrReader(errLost)}
+	}
+	requireFailure("failed read", errLost, false)
+	source.replaceFile = readIntact
+	bucket.Hash[0]++
+	requireFailure("other content", archive.ErrHashMismatch, true)
 }

@@ -197,7 +197,8 @@ func (d *Deriver) openStream(ctx context.Context, bucket segment.BucketInfo, enc
 		return File{}, err
 	}
 	defer release()
-	inputs, err := d.newJob().openMergeInputs(ctx, bucket)
+	j := d.newJob()
+	inputs, err := j.openMergeInputs(ctx, bucket)
 	if err != nil {
 		return File{}, wrapError(bucket, err)
 	}
@@ -212,7 +213,7 @@ func (d *Deriver) openStream(ctx context.Context, bucket segment.BucketInfo, enc
 			if encoding == EncodingArchive && contentBytes == 0 {
 				pipe = &limitedWriter{output: pipe, remainingBytes: d.maxSerialBucketBytes}
 			}
-			return writeProven(ctx, pipe, bucket, func(output io.Writer) error { return mergeInputs(output, bucket, inputs) })
+			return j.writeProven(ctx, pipe, bucket, func(output io.Writer) error { return mergeInputs(output, bucket, inputs) })
 		})
 		defer content.Close()
 		return encoding.writeFile(output, content, contentBytes)

@@ -22,6 +22,8 @@ type previousCheckpointSource struct {
 	buckets map[chain.Hash][]byte
 }
 
+func (previousCheckpointSource) CheckSegment(context.Context, chain.Sequence) {}
+
 func (s previousCheckpointSource) FindBucket(_ context.Context, hash chain.Hash, _ chain.Sequence) (segment.BucketInfo, error) {
 	return segment.BucketInfo{Hash: hash, Checkpoint: s.state.CurrentLedger}, nil
 }

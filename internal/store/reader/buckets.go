@@ -115,6 +115,10 @@ func (s derivationSource) OpenStoredFile(ctx context.Context, file archive.File,
 	return s.reader.openStoredFile(ctx, readFileRequest{File: file, Checkpoint: checkpoint, Scope: segmentstore.ScopeAll})
 }
 
+func (s derivationSource) CheckSegment(ctx context.Context, checkpoint chain.Sequence) {
+	s.reader.CheckSegments(ctx, chain.Range{First: checkpoint, Last: checkpoint})
+}
+
 // GetSpareBytes returns the disk space that the store does not reserve, or 0 before it has opened its segments.
 func (r *Reader) GetSpareBytes() int64 {
 	if local := r.local.Load(); local != nil {

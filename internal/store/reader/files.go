@@ -204,9 +204,10 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File, access 
 
 // openServedFile is OpenSegmentFile for the bytes that an archive serves. For other files than buckets, location has only a Checkpoint.
 func (r *Reader) openServedFile(ctx context.Context, file archive.File, location segment.BucketInfo, access Access) (*File, error) {
-	stored, merge, err := r.openStoredFile(ctx, readFileRequest{
+	request := readFileRequest{
 		File: file, Checkpoint: location.Checkpoint, Scope: segmentstore.ScopeStitched, ChecksMerges: file.Category == archive.CategoryHistory,
-	})
+	}
+	stored, merge, err := r.openStoredFile(ctx, request)
 	if merge != nil { // The search has found a replica of an earlier format version.
 		return r.deriveBucket(ctx, *merge, derivation.EncodingArchive, access)
 	}
@@ -214,7 +215,7 @@ func (r *Reader) openServedFile(ctx context.Context, file archive.File, location
 		return stored, err
 	}
 	if location.Storage == segment.StorageObject { // It is too large for memory.
-		return r.deriveBucket(ctx, location, derivation.EncodingArchive, access)
+		return r.openObjectFile(ctx, request, location, access)
 	}
 	content := bytes.NewBuffer(make([]byte, 0, stored.SizeBytes))
 	if err := segment.ConvertFile(content, stored); err != nil {

@@ -86,6 +86,7 @@ type Reader struct {
 	hasCalledPeers atomic.Bool
 	cache          *ledgerCache
 	deriver        *derivation.Deriver
+	layouts        *layoutMeasurements
 	peerMemory     *admission.Budget
 	// segmentShares bounds the part of peerMemory that reads one segment, by its index modulo their number.
 	// Derived files have derivedFileShares instead: a share is FIFO, so small reads would queue behind them.
@@ -126,7 +127,7 @@ func New(options Options) *Reader {
 	r.httpClient.Transport.(*http.Transport).MaxConnsPerHost = maxPeerConnections
 	r.peers.Store(new([]*peer))
 	r.restoreState()
-	r.deriver = newDeriver(r)
+	r.deriver, r.layouts = newDeriver(r), newLayoutMeasurements()
 	return r
 }
 
@@ -146,6 +147,7 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	readExcerptOperation.register(mux, r)
 	findTimeOperation.register(mux, r)
 	readFileOperation.register(mux, r)
+	readLayoutOperation.register(mux, r)
 	findBucketOperation.register(mux, r)
 	findTransactionOperation.register(mux, r)
 	searchOperation.register(mux, r)

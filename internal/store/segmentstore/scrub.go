@@ -125,6 +125,7 @@ func (s *Store) ReconcileDirectory(ctx context.Context, getReplicatedLedger func
 	}
 	s.removeOrphans(getReplicatedLedger())
 	s.removeOrphanChecksums()
+	s.removeOrphanLayouts()
 	s.ReportForeign()
 }
 

@@ -1,0 +1,111 @@
+package store_test
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/store/reader"
+)
+
+// objectCluster is three stores and a segment with one object.
+type objectCluster struct {
+	*testCluster
+	stores                      []*testStore
+	id                          segment.ObjectID
+	segment, object, gzipBucket []byte
+}
+
+// statedBucket claims another size than it has. A size selects how a bucket is stored and compressed, so a small one stands for any.
+type statedBucket struct {
+	chain.Bucket
+	sizeBytes int64
+}
+
+func (b statedBucket) SizeBytes() int64 { return b.sizeBytes }
+
+func newObjectCluster(t *testing.T, statedBytes int64) *objectCluster {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 12 << 20})
+	buckets := source.Snapshots[63].NewBuckets
+	largest := slices.IndexFunc(buckets, func(bucket chain.Bucket) bool { return bucket.SizeBytes() > 6<<20 })
+	buckets[largest] = statedBucket{buckets[largest], statedBytes}
+	var gzipBucket bytes.Buffer
+	requireNoError(t, archive.WriteBucketFile(&gzipBucket, buckets[largest]))
+	c := &objectCluster{testCluster: newCluster(t)}
+	file, objects := source.WriteSegmentWithObjects(t, segmentSize.Range(0))
+	for id, object := range objects {
+		c.id, c.segment, c.object, c.gzipBucket = id, file, object, gzipBucket.Bytes()
+	}
+	c.stores = c.startStores(3)
+	c.watermark.Store(63)
+	return c
+}
+
+func (c *objectCluster) uploadReplica(s *testStore, object []byte) {
+	requireNoError(c.t, c.client.UploadObject(c.t.Context(), s.Address, c.id.String(), bytes.NewReader(object), int64(len(object)), nil))
+	requireNoError(c.t, s.upload(c.segment))
+}
+
+// openBucket requires a file with the size of the archive's.
+func (c *objectCluster) openBucket(s *testStore, access reader.Access) *reader.File {
+	file, err := s.reader.OpenArchiveFile(c.t.Context(), archive.File{Category: archive.CategoryBucket, Bucket: c.id.Hash}, access)
+	requireNoError(c.t, err)
+	if file.ReadSeeker == nil || file.SizeBytes != int64(len(c.gzipBucket)) {
+		c.t.Fatalf("store %s, access %d: expected a seekable file of %d bytes, actual %+v", s.Name, access, len(c.gzipBucket), file)
+	}
+	return file
+}
+
+func TestSizeOfAnObjectsArchiveFileIsMeasuredOnceByItsHolder(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newObjectCluster(t, 33<<20)
+		holder := c.stores[0]
+		c.uploadReplica(holder, c.object)
+		c.openBucket(c.stores[2], reader.AccessSize)
+		layouts := holder.listFiles("layouts")
+		if len(layouts) != 1 {
+			t.Fatalf("expected one layout, actual %q", layouts)
+		}
+		flipBit(t, holder.options.FS, layouts[0], 100)
+		for _, access := range []reader.Access{reader.AccessSize, reader.AccessSequential, reader.AccessRandom} {
+			c.openBucket(holder, access)
+		}
+	})
+}
+
+func TestMeasurementFindsAnObjectOfAnotherHash(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newObjectCluster(t, 33<<20)
+		var forged bytes.Buffer
+		requireNoError(t, segment.WriteObject(&forged, c.id, func(output io.Writer) error {
+			return segment.EncodeFile(output, bytes.NewReader(archive.AppendRecord(nil, []byte("abcd"))))
+		}))
+		c.uploadReplica(c.stores[0], forged.Bytes())
+		c.uploadReplica(c.stores[1], c.object)
+		c.openBucket(c.stores[0], reader.AccessSize)
+		c.stores[0].waitForDiskProblem("hash mismatch")
+		c.stores[0].waitForSegments()
+	})
+}
+
+func TestLargeObjectIsServedWithItsSizeAndInRanges(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newObjectCluster(t, archive.MaxSerialBucketBytes+1)
+		c.uploadReplica(c.stores[0], c.object)
+		file := c.openBucket(c.stores[2], reader.AccessSequential)
+		const rangeBytes = 3 << 20
+		for _, offset := range []int64{file.SizeBytes - rangeBytes, 0, file.SizeBytes / 2} {
+			actual := make([]byte, rangeBytes)
+			_, err := file.Seek(offset, io.SeekStart)
+			requireNoError(t, err)
+			if _, err = io.ReadFull(file, actual); err != nil || !bytes.Equal(actual, c.gzipBucket[offset:][:rangeBytes]) {
+				t.Errorf("the range from %d differs from the archive's file; error %v", offset, err)
+			}
+		}
+	})
+}
