@@ -77,6 +77,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Proving pending merges without replay](merge-proofs.md)
 - [Deep levels at the stores](deep-levels.md)
 - [Loading, storing and querying deep buckets](served-buckets.md)
+- [Large objects and slow stores](large-objects.md)
 - [Proving meta without a whole snapshot](shallow-meta.md)
 - [Comparing keys of contract data](contract-keys.md)
 - [Lookups from protocol 20](contract-lookups.md)
@@ -89,6 +90,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [The codec of format 3](ledger-codec.md)
 - [A DEFLATE codec for XDR: built, measured and removed](deflate.md)
 - [Compressing archive files when they are served](deferred-gzip.md)
+- [The size and the ranges of a stored bucket](archive-layouts.md)
 - [Serving large derived buckets](derived-streams.md)
 - [Merged index](merged-index.md)
 - [Index keys for memos, holders and events](index-keys.md)
