@@ -52,6 +52,8 @@ type member struct {
 	client          atomic.Pointer[tip.Client]
 	// lowestServed and highestServed bound the ledgers that the source should have.
 	lowestServed, highestServed atomic.Uint32
+	// gapTime is when the source last could not complete a checkpoint that it had begun, or nil.
+	gapTime atomic.Pointer[time.Time]
 }
 
 // layout is what a source has turned out to be. It is immutable.

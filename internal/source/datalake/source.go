@@ -288,6 +288,17 @@ type request struct {
 	accept func(extracted []chain.Ledger) error
 }
 
+// isLastResort reports whether the member m with the given name is asked only if the others fail.
+func (r *request) isLastResort(name string, m *member) bool {
+	if m.isNetwork || name == r.avoided || r.batchSize > 0 && m.getBatchSize() > r.batchSize {
+		return true
+	}
+	if r.preferred != nil {
+		return m != r.preferred
+	}
+	return m.hasRecentGap()
+}
+
 // fetch serves r from the cache or the pool, and returns the member whose batch was accepted.
 func (s *Source) fetch(ctx context.Context, r request) (served *member, err error) {
 	members := *s.members.Load()
@@ -336,7 +347,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		},
 	}
 	for name, m := range members {
-		if m.isNetwork || name == r.avoided || r.preferred != nil && m != r.preferred || r.batchSize > 0 && m.getBatchSize() > r.batchSize {
+		if r.isLastResort(name, m) {
 			object.AvoidMirrors = append(object.AvoidMirrors, name)
 		}
 	}

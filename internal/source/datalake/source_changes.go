@@ -3,6 +3,7 @@ package datalake
 import (
 	"context"
 	"slices"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -13,29 +14,58 @@ const maxSourceRuns = 2
 // maxRefetchRounds keeps a second transient failure of the main source from moving most of a checkpoint to a slower one.
 const maxRefetchRounds = 3
 
+// gapAvoidanceTime is how long no checkpoint begins at a source that could not complete one. A source that
+// lacks 2% of its objects fails three checkpoints in four, and most of each is then fetched twice.
+const gapAvoidanceTime = time.Minute
+
+// hasRecentGap reports whether a checkpoint should begin at another source than m.
+func (m *member) hasRecentGap() bool {
+	gapTime := m.gapTime.Load()
+	return gapTime != nil && time.Since(*gapTime) < gapAvoidanceTime
+}
+
 // reduceSourceChanges follows fillLedgers. If failovers or hedges have changed the source of ledgers more than once, it fetches the
-// substituted ledgers again. If that does not help, it fetches them from the first change on, preferring each source that stood in.
+// substituted ledgers again. If that does not help, it fetches those of findMixedRange, preferring each source that stood in.
 func (s *Source) reduceSourceChanges(ctx context.Context, ledgers []chain.Ledger, batchSize uint32) {
 	for range maxRefetchRounds {
 		s.refetchSubstitutedRuns(ctx, ledgers, batchSize)
 	}
-	names := listSourceRuns(s.listOrigins(ledgers))
+	origins := s.listOrigins(ledgers)
+	names := listSourceRuns(origins)
+	if main := (*s.members.Load())[findMainSource(origins)]; main != nil && len(names) > maxSourceRuns {
+		main.gapTime.Store(new(time.Now()))
+	}
 	for index, name := range names {
 		if index > 0 && !slices.Contains(names[:index], name) {
-			start := slices.IndexFunc(s.listOrigins(ledgers), func(current ledgerOrigin) bool { return current.mirrorURL != names[0] })
-			s.refetchLedgers(ctx, ledgers, max(start, 0), len(ledgers), batchSize, name)
+			start, end := findMixedRange(s.listOrigins(ledgers))
+			s.refetchLedgers(ctx, ledgers, start, end, batchSize, name)
 		}
 	}
 }
 
+// findMixedRange returns the shortest range that leaves one change of source if one source supplies it: all that
+// follows the first run, or all that precedes the last one.
+func findMixedRange(origins []ledgerOrigin) (start, end int) {
+	countFirstRun := func(ordered []ledgerOrigin) int {
+		runName := ordered[0].mirrorURL
+		if count := slices.IndexFunc(ordered, func(current ledgerOrigin) bool { return current.mirrorURL != runName }); count >= 0 {
+			return count
+		}
+		return len(ordered)
+	}
+	reversed := slices.Clone(origins)
+	slices.Reverse(reversed)
+	start, end = countFirstRun(origins), len(origins)
+	if lastCount := countFirstRun(reversed); lastCount > start {
+		return 0, end - lastCount
+	}
+	return start, end
+}
+
 // refetchSubstitutedRuns fetches each run of another source from the source of the most ledgers, until that fails.
 func (s *Source) refetchSubstitutedRuns(ctx context.Context, ledgers []chain.Ledger, batchSize uint32) {
-	origins, counts, mainName := s.listOrigins(ledgers), map[string]int{}, ""
-	for _, current := range origins {
-		if counts[current.mirrorURL]++; counts[current.mirrorURL] > counts[mainName] {
-			mainName = current.mirrorURL
-		}
-	}
+	origins := s.listOrigins(ledgers)
+	mainName := findMainSource(origins)
 	for start, end := 0, 0; end <= len(origins); end++ {
 		if end < len(origins) && origins[end].mirrorURL != mainName {
 			continue
@@ -45,6 +75,17 @@ func (s *Source) refetchSubstitutedRuns(ctx context.Context, ledgers []chain.Led
 		}
 		start = end + 1
 	}
+}
+
+// findMainSource returns the source of the most ledgers.
+func findMainSource(origins []ledgerOrigin) (mainName string) {
+	counts := map[string]int{}
+	for _, current := range origins {
+		if counts[current.mirrorURL]++; counts[current.mirrorURL] > counts[mainName] {
+			mainName = current.mirrorURL
+		}
+	}
+	return mainName
 }
 
 // refetchLedgers fetches ledgers[start:end] again, preferring the source name, if ledgers has
