@@ -160,3 +160,32 @@ func TestFailedRefetchDoesNotMoveACheckpointToASlowSource(t *testing.T) {
 		}
 	})
 }
+
+func TestGapCostsTheShorterSideOfOneCheckpoint(t *testing.T) {
+	t.Parallel()
+	files := http.FileServer(http.Dir(writeUncompressedLake(t)))
+	bubble.Run(t, func(t *bubble.T) {
+		var gapLakeCount, otherCount atomic.Int32
+		serveLake := func(requestCount *atomic.Int32, delay time.Duration, missingName string) string {
+			return startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				requestCount.Add(1)
+				if time.Sleep(delay); strings.Contains(request.URL.Path, missingName) {
+					http.NotFound(response, request)
+					return
+				}
+				files.ServeHTTP(response, request)
+			}))
+		}
+		// The first checkpoint must begin at the faster lake, which lacks ledger 10.
+		source := openSource(t, nil, serveLake(&gapLakeCount, 4*time.Millisecond, "--10.xdr."), serveLake(&otherCount, 6*time.Millisecond, "--2.xdr."))
+		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
+		if actual := otherCount.Load(); actual > 32 {
+			t.Errorf("requests to the other lake for a gap at ledger 10 of 63: expected at most 32, actual %d", actual)
+		}
+		gapLakeCount.Store(0)
+		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
+		if actual := gapLakeCount.Load(); actual != 0 {
+			t.Errorf("requests to the lake with the gap for the next checkpoint: expected 0, actual %d", actual)
+		}
+	})
+}

@@ -163,6 +163,7 @@ func (f *fetch) addTransfer(ctx context.Context, m *mirror, now time.Time) *tran
 		request:  fileRequest{path: f.path, bypassCache: f.answers[m].kind == protocol.AnswerMissing},
 		maxBytes: archive.GetMaxFileBytes(f.File.Category), isRecheck: f.isSettled(f.answers[m], now), maxPause: f.getTransientTimeout(),
 	}
+	t.monitor.shareStart, t.monitor.nextShareStart = t.getByteCounts(), t.getByteCounts()
 	if f.object != nil {
 		t.object, t.maxBytes = f.object, archive.MaxCheckpointFileBytes
 	} else if f.File.Category == archive.CategoryBucket {

@@ -55,6 +55,25 @@ type monitor struct {
 	blockStart, stallStart progress
 	lateWaited             time.Duration // the waiting time when the transfer was last found late, or finished a block
 	lateCount              int           // since its last block in time
+	// shareStart is at the start of the block before the present one, and nextShareStart at blockStart.
+	shareStart, nextShareStart byteCounts
+}
+
+// byteCounts is what a transfer has received, and what all transfers from its mirror have.
+type byteCounts struct{ ownBytes, mirrorBytes int64 }
+
+func (t *transfer) getByteCounts() byteCounts {
+	return byteCounts{t.getProgress().receivedBytes, int64(t.mirror.bytesFetched.Load())}
+}
+
+// hasFairShare reports whether t receives about as much as the other transfers from its mirror. If it is late,
+// the mirror or the link is then full, and another connection would only slow all of them. It requires Pool.mutex.
+func (t *transfer) hasFairShare() bool {
+	current, start := t.getByteCounts(), t.monitor.shareStart
+	ownBytes := current.ownBytes - start.ownBytes
+	otherBytes := current.mirrorBytes - start.mirrorBytes - ownBytes
+	otherCount := int64(t.mirror.inFlight - 1)
+	return ownBytes > 0 && otherBytes > 0 && hedgeFactor*ownBytes*otherCount >= otherBytes
 }
 
 // observeTransfer aborts t if it has stalled, and reports whether it has just been found late. It requires Pool.mutex.
@@ -78,7 +97,8 @@ func (f *fetch) observeTransfer(t *transfer) bool {
 		}
 		t.mirror.recordRate(blockTime, received) // On a saturated mirror no transfer may finish for a long time.
 		observed.blockStart, observed.lateWaited = current, current.waited
-		f.cancelHedgesBehind(t)
+		observed.shareStart, observed.nextShareStart = observed.nextShareStart, t.getByteCounts()
+		f.cancelHedgesBehind(t, float64(received)/max(blockTime, time.Microsecond).Seconds())
 		return false
 	}
 	if current.waited-observed.lateWaited < delay {
@@ -91,13 +111,17 @@ func (f *fetch) observeTransfer(t *transfer) bool {
 	return true
 }
 
-// cancelHedgesBehind ends the hedges of t that are late for their first block when t
-// finishes a block. A needless hedge thus costs about one block and not the whole file.
-func (f *fetch) cancelHedgesBehind(t *transfer) {
+// cancelHedgesBehind follows a block of t that came at bytesPerSecond. It ends the hedges that are late for their first block, or
+// are neither a block ahead nor faster. A needless hedge thus costs about one block and not the whole file.
+func (f *fetch) cancelHedgesBehind(t *transfer, bytesPerSecond float64) {
+	const minSpeedup = 1.5
 	for _, hedge := range slices.Clone(f.running) {
 		hedged := hedge.getProgress()
 		isHedge := hedge.start.After(t.start) && hedge.spool == nil
-		if isHedge && hedge.holdsSlot && hedged.waited >= minHedgeDelay && hedged.receivedBytes < blockBytes {
+		isFaster := float64(hedged.receivedBytes) > minSpeedup*bytesPerSecond*(hedged.waited-hedged.latency).Seconds()
+		isAhead := hedged.receivedBytes >= t.monitor.blockStart.receivedBytes+blockBytes
+		isNeedless := hedged.receivedBytes < blockBytes || !isFaster && !isAhead
+		if isHedge && hedge.holdsSlot && hedged.waited >= minHedgeDelay && isNeedless {
 			hedge.recordTiming()
 			f.pool.hedging.duplicateBytes += hedged.receivedBytes
 			f.removeTransfer(hedge)

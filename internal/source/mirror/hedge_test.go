@@ -75,3 +75,38 @@ func TestHedgesStayWithinTheConcurrencyCap(t *testing.T) {
 		group.Wait()
 	})
 }
+
+func TestTransfersThatShareASlowLinkAreNotRepeated(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, func(t *bubble.T) {
+		const fileCount, packetBytes, packetTime = 8, 2 << 10, 36 * time.Millisecond
+		bucket, link := newTestBucket(t, 320<<10), make(chan struct{}, 1)
+		var sentBytes atomic.Int64
+		pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			bucket.sendPart(writer, 0)
+			for packet := range slices.Chunk(bucket.file, packetBytes) {
+				if request.Context().Err() != nil {
+					return
+				}
+				link <- struct{}{}
+				time.Sleep(packetTime)
+				<-link
+				sentBytes.Add(int64(len(packet)))
+				_, _ = writer.Write(packet)
+				writer.(http.Flusher).Flush()
+			}
+		})))
+		var group sync.WaitGroup
+		for range fileCount {
+			group.Go(func() {
+				if err := bucket.fetch(t, pool); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		if ratio := float64(sentBytes.Load()) / float64(fileCount*len(bucket.file)); ratio > 1.03 {
+			t.Errorf("bytes sent over bytes needed: expected at most 1.03, actual %.2f", ratio)
+		}
+	})
+}

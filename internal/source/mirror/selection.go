@@ -28,9 +28,13 @@ func (f *fetch) rankMirror(m *mirror, now time.Time) (rank int, isEligible bool)
 	answer := f.answers[m]
 	runningCount := 0
 	for _, transfer := range f.running {
-		if transfer.mirror == m {
-			runningCount++
+		if transfer.mirror != m {
+			continue
 		}
+		if transfer.holdsSlot && transfer.hasFairShare() {
+			return 0, false
+		}
+		runningCount++
 	}
 	isSettled := f.isSettled(answer, now)
 	if !f.includesMirror(m) || f.isBlocked(m, now) || now.Before(answer.retryAt) ||
