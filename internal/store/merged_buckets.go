@@ -50,7 +50,7 @@ func (s *server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastRes
 	}
 	inputs, err := s.planMerge(ctx, id, timeout)
 	if err == nil && !isLastResort {
-		err = checkMergeInputs(inputs, bucketcache.IsUrgent(ctx))
+		err = s.checkMergeInputs(inputs, bucketcache.IsUrgent(ctx))
 	}
 	if err != nil {
 		return err
@@ -67,7 +67,7 @@ func (s *server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastRes
 	for _, input := range slices.Backward(inputs) {
 		reader, writer := io.Pipe()
 		defer reader.Close()
-		readers = append(readers, reader)
+		readers = append(readers, bucketcache.MeterSource(ctx, reader))
 		streams.Go(func() { writer.CloseWithError(s.copyInput(ctx, input, writer)) })
 	}
 	merged, output := io.Pipe()
@@ -113,10 +113,19 @@ func (s *server) probeInput(ctx context.Context, input *mergeInput) {
 	}
 }
 
-// copyInput asks only one store, since a merge cannot start an input again.
+// copyInput reads this store's cache, or else asks only one store, since a merge cannot start an input again.
 func (s *server) copyInput(ctx context.Context, input *mergeInput, output io.Writer) error {
+	err := s.bucketCache.Use(ctx, input.Hash, nil, func(bucket *bucketlist.ServedBucket) error {
+		_, err := bucket.WriteTo(output)
+		return err
+	})
+	if err == nil {
+		return nil
+	} else if !errors.Is(err, bucketcache.ErrNotCached) {
+		// A *bucketlist.DiskError would be taken for one of the merge's own file, and the mirrors would not be asked.
+		return fmt.Errorf("read input %s: %s", input.Hash, err.Error())
+	}
 	return s.client.FetchBucket(ctx, input.routes[:1], input.Hash, storeclient.ScopeNode, func(compressed io.Reader) error {
-		compressed = bucketcache.MeterSource(ctx, compressed)
 		return segment.DecodeFile(compressed, func(content io.Reader) error { return segment.CopyBlocks(output, content) })
 	})
 }
@@ -129,7 +138,8 @@ func (s *server) planMerge(ctx context.Context, id segment.ObjectID, timeout tim
 	if segments == nil || stores == nil {
 		return nil, errNoSettings
 	}
-	parts, err := deeplevels.ListMergeInputs(ctx, s.mirrors.fetchUnprovenState, id.Checkpoint, id.Hash, int(s.mirrors.remoteLevel.Load()))
+	remoteLevel := int(s.mirrors.remoteLevel.Load())
+	parts, err := deeplevels.ListMergeInputs(ctx, s.mirrors.fetchUnprovenState, id.Checkpoint, id.Hash, remoteLevel)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +147,8 @@ func (s *server) planMerge(ctx context.Context, id segment.ObjectID, timeout tim
 	var probes sync.WaitGroup
 	for index, part := range parts {
 		checkpoint := part.GetCommitCheckpoint()
-		routes := storeclient.ListBucketRoutes(*stores, uint64(segments.GetIdentity().SegmentSize.Index(checkpoint)))
+		home := bucketlist.GetHomeCheckpoint(checkpoint, remoteLevel)
+		routes := storeclient.ListBucketRoutes(*stores, uint64(segments.GetIdentity().SegmentSize.Index(home)))
 		if len(routes) == 0 {
 			probes.Wait()
 			return nil, errTooFewInputs
@@ -154,14 +165,15 @@ func (s *server) planMerge(ctx context.Context, id segment.ObjectID, timeout tim
 }
 
 // checkMergeInputs returns an error if the bucket of inputs should come from the mirrors. An urgent
-// merge waits for no input, since that delays the first chunks by a third; see journal/first-loads.md.
-func checkMergeInputs(inputs []*mergeInput, isUrgent bool) error {
+// merge waits for no input at another store, since that delays the first chunks by a third; see journal/first-loads.md.
+func (s *server) checkMergeInputs(inputs []*mergeInput, isUrgent bool) error {
 	absentCount := 0
 	for _, input := range inputs {
+		mayWait := input.Level <= maxAwaitedInputLevel && (!isUrgent || input.routes[0].Address == s.options.Address)
 		switch {
 		case input.status == storeclient.BucketUnknown:
 			return fmt.Errorf("store %s did not answer for input %s", input.routes[0].Address, input.Hash)
-		case input.status != storeclient.BucketComplete && (isUrgent || input.Level > maxAwaitedInputLevel):
+		case input.status != storeclient.BucketComplete && !mayWait:
 			return fmt.Errorf("input %s of level %d is not loaded", input.Hash, input.Level)
 		case input.status == storeclient.BucketAbsent:
 			absentCount++

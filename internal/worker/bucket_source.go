@@ -37,7 +37,7 @@ func (l *lease) recordHomes(state *archive.State) {
 			if home.isShared || level == firstSharedLevel && segment.IsStoredMerge(level, state.CurrentLedger) {
 				position := bucketlist.Position{Checkpoint: state.CurrentLedger, BucketID: bucketlist.BucketID{Level: level, IsCurr: isCurr}}
 				home.commitCheckpoint = position.GetCommitCheckpoint()
-				home.key = l.getPlacementKey(home.commitCheckpoint)
+				home.key = l.getHomeKey(home.commitCheckpoint)
 			}
 			l.homes.Store(hash, home)
 		}

@@ -24,8 +24,8 @@ const loadTimePerByte = 10 * time.Nanosecond
 
 // remoteBucket is a deep bucket that the stores hold for a replayer. It implements chain.RemoteBucket.
 //
-// The first store of the segment in which the bucket is new answers for it, since it needs the
-// bucket anyway to make its object. If it fails or is overloaded, the second loads the bucket too.
+// The first store of the segment of bucketlist.GetHomeCheckpoint answers for it, since it needs the
+// bucket anyway to make an object. If it fails or is overloaded, the second loads the bucket too.
 type remoteBucket struct {
 	replayer   *replayer
 	id         segment.ObjectID
@@ -67,8 +67,9 @@ func (b *remoteBucket) loadAtStore(l *lease, isBackground bool) error {
 // WriteTo is called only for a bucket that is too small for an object.
 func (b *remoteBucket) WriteTo(output io.Writer) (int64, error) {
 	l := b.replayer.lease.Load()
+	home := bucketHome{key: l.getHomeKey(b.id.Checkpoint), isShared: true}
 	var content []byte
-	err := l.node.source.fetchBucket(l.ctx, b.id.Hash, bucketHome{key: l.getPlacementKey(b.id.Checkpoint), isShared: true}, true, func(reader io.Reader) (err error) {
+	err := l.node.source.fetchBucket(l.ctx, b.id.Hash, home, true, func(reader io.Reader) (err error) {
 		content, err = io.ReadAll(reader)
 		return err
 	})
@@ -82,6 +83,11 @@ func (b *remoteBucket) WriteTo(output io.Writer) (int64, error) {
 // getPlacementKey returns the key for protocol.RankStores of the segment that contains ledger.
 func (l *lease) getPlacementKey(ledger chain.Sequence) uint64 {
 	return uint64(l.node.identity.SegmentSize.Index(ledger))
+}
+
+// getHomeKey returns the key for protocol.RankStores of the deep bucket that is committed at commit.
+func (l *lease) getHomeKey(commit chain.Sequence) uint64 {
+	return l.getPlacementKey(bucketlist.GetHomeCheckpoint(commit, l.remoteLevel))
 }
 
 // query returns the bucket's answer. It retries until the bucket is found to have no good copy, or no store can hold or fetch it.
@@ -157,7 +163,7 @@ func (b *remoteBucket) recordAnswer(l *lease, answer storeclient.BucketAnswer, r
 // is not listed as connected, since a new leader lists each store only once that has found it.
 func (b *remoteBucket) listRoutes(l *lease, last *string) (_ []storeclient.BucketRoute, storesChanged <-chan struct{}) {
 	stores, _, storesChanged := l.worker.getStores()
-	routes := storeclient.ListBucketRoutes(stores, l.getPlacementKey(b.id.Checkpoint))
+	routes := storeclient.ListBucketRoutes(stores, l.getHomeKey(b.id.Checkpoint))
 	if last == nil {
 		return routes, storesChanged
 	}

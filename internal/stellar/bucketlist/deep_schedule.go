@@ -30,6 +30,20 @@ func (p Position) GetCommitCheckpoint() chain.Sequence {
 	return commit.Checkpoint()
 }
 
+// GetHomeCheckpoint returns the checkpoint whose stores load the bucket that is committed at commit. That is commit, but for a snap of the
+// level above firstLevel it is the commit of the snap into which that is merged. One store thus has all four inputs of that merge.
+func GetHomeCheckpoint(commit chain.Sequence, firstLevel int) chain.Sequence {
+	if firstLevel < MinDeepLevel || firstLevel >= LevelCount-1 {
+		return commit
+	}
+	interval := getSpillInterval(firstLevel - 1)
+	spill := getLastSpill(commit, firstLevel-2) + getSpillInterval(firstLevel-2)
+	if spill%interval != 0 {
+		return commit
+	}
+	return (getLastSpill(spill+interval, firstLevel) + 3*interval).Checkpoint()
+}
+
 // getLastSpill returns the newest ledger up to ledger at which a level spilled, or 0.
 func getLastSpill(ledger chain.Sequence, level int) chain.Sequence {
 	return ledger &^ (getSpillInterval(level) - 1)
