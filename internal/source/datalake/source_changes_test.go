@@ -177,7 +177,8 @@ func TestGapCostsTheShorterSideOfOneCheckpoint(t *testing.T) {
 			}))
 		}
 		// The first checkpoint must begin at the faster lake, which lacks ledger 10.
-		source := openSource(t, nil, serveLake(&gapLakeCount, 4*time.Millisecond, "--10.xdr."), serveLake(&otherCount, 6*time.Millisecond, "--2.xdr."))
+		gapLakeURL := serveLake(&gapLakeCount, 4*time.Millisecond, "--10.xdr.")
+		source := openSource(t, nil, gapLakeURL, serveLake(&otherCount, 6*time.Millisecond, "--2.xdr."))
 		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
 		if actual := otherCount.Load(); actual > 32 {
 			t.Errorf("requests to the other lake for a gap at ledger 10 of 63: expected at most 32, actual %d", actual)
