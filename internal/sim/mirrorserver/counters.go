@@ -39,6 +39,8 @@ type Counters struct {
 	BodyBytes int64 `json:"body_bytes"`
 	// LakeBytes is the part of BodyBytes for the paths below LakePrefix.
 	LakeBytes int64 `json:"lake_bytes"`
+	// BucketBytes is the part of BodyBytes for buckets.
+	BucketBytes int64 `json:"bucket_bytes"`
 	// Faults counts the GET requests that each kind of fault affected.
 	Faults map[scenario.FaultKind]int64 `json:"faults"`
 	// FaultedFiles lists the archive paths of those requests in ascending order.
@@ -54,7 +56,7 @@ type faultRecord struct {
 }
 
 type counters struct {
-	requests, bodyBytes, lakeBytes atomic.Int64
+	requests, bodyBytes, lakeBytes, bucketBytes atomic.Int64
 
 	mutex  sync.Mutex
 	faults map[scenario.FaultKind]*faultRecord
@@ -64,6 +66,8 @@ func (c *counters) addBodyBytes(path string, byteCount int64) {
 	c.bodyBytes.Add(byteCount)
 	if strings.HasPrefix(path, LakePrefix) {
 		c.lakeBytes.Add(byteCount)
+	} else if strings.HasPrefix(path, string(archive.CategoryBucket)+"/") {
+		c.bucketBytes.Add(byteCount)
 	}
 }
 
@@ -91,6 +95,7 @@ func (s *Server) GetCounters() Counters {
 		Requests:     s.counters.requests.Load(),
 		BodyBytes:    s.counters.bodyBytes.Load(),
 		LakeBytes:    s.counters.lakeBytes.Load(),
+		BucketBytes:  s.counters.bucketBytes.Load(),
 		Faults:       map[scenario.FaultKind]int64{},
 		FaultedFiles: map[scenario.FaultKind][]string{},
 	}

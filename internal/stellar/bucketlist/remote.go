@@ -2,6 +2,7 @@ package bucketlist
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -100,6 +101,7 @@ func (r *remoteState) getRecords(asked selector, prefix uint64) ([]byte, error) 
 	if records, isKnown := r.findCached(asked, prefix); isKnown {
 		return records, nil
 	}
+	slog.Debug("an entry was not prefetched", "entry_type", xdr.LedgerEntryType(prefix>>tagFieldBits), "selector", uint64(asked))
 	found, err := r.fetchRecords([]selector{asked}, &r.current, true)
 	return found[0], err
 }
