@@ -170,7 +170,7 @@ func (p *planner) hasMoveSlot(copyCount int) bool {
 	if p.isSyncing {
 		return copyCount < maxMovesInFlightSyncing
 	}
-	return copyCount < maxMovesInFlight
+	return copyCount < maxMovesInFlight && !p.isFinishingSync
 }
 
 // isUnbalanced reports whether a store is far from its share. Uploads spread unevenly, since a slow store gets fewer.

@@ -252,6 +252,24 @@ func TestScatteredSegmentsMoveIntoGroupsAcrossZonesDuringASync(t *testing.T) {
 	}
 }
 
+func TestNoMoveStartsWhileTheWatermarkWaitsForTheLastReplica(t *testing.T) {
+	n := newTestNode(t, 4, 0)
+	groups := protocol.RankGroups(n.ListStores(), 0)
+	full := slices.DeleteFunc(slices.Clone(n.stores), func(store *Store) bool { return !slices.Contains(groups[0], store.Member) })
+	empty := slices.DeleteFunc(slices.Clone(n.stores), func(store *Store) bool { return slices.Contains(full, store) })
+	for range 100 {
+		n.addSegment(full...)
+	}
+	n.addSegment(full[0], empty[0])
+	last := n.size.Range(len(n.ranges))
+	n.AddCopy(startTime, empty[1], last, &chain.Receipt{Range: last})
+	if n.step(); len(n.pending) != 1 || n.pending[0].Range != last {
+		t.Fatalf("expected only the copy of segment %s, actual %v", last, n.pending)
+	}
+	n.settle()
+	n.requirePlaced(n.stores...)
+}
+
 func TestLostZoneIsRestoredInParallelAndRefilledWhenItReturns(t *testing.T) {
 	n := newTestNode(t, 12, 3)
 	n.upload(1200)

@@ -47,6 +47,7 @@ func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
 	t.releaseVerificationSlots(now)
 	planner := planner{Table: t, now: now, watermark: watermark}
 	planner.updateReceivers()
+	planner.isFinishingSync = !t.isSyncing && planner.lacksUnstitchedReplica()
 	if t.HasUnknownStore() {
 		planner.heldThrough = watermark
 	}
@@ -57,7 +58,9 @@ func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
 	// The watermark waits for the ranges just above it, so a repair of older ones must not take every slot.
 	planner.planRanges(uint32(t.size.Index(watermark+1)), maxUrgentRanges)
 	t.planCursor = planner.planRanges(t.planCursor, maxPlannedRanges)
-	planner.balanceGroups()
+	if !planner.isFinishingSync {
+		planner.balanceGroups()
+	}
 	actions := slices.Concat(cancellations, t.deletions, planner.copies, planner.verifications)
 	t.deletions = nil
 	return actions
@@ -73,6 +76,22 @@ type planner struct {
 	meanLoad              float64
 	// segmentsPerWeight gives a group's share of the full segments.
 	segmentsPerWeight float64
+	// isFinishingSync is true while the watermark waits only for replicas. No move starts then: the store that is
+	// last is the slowest, so it is also the furthest below its share, and moves would take its link.
+	isFinishingSync bool
+}
+
+// lacksUnstitchedReplica reports whether a full segment that the watermark is about to reach has too few replicas, and could have more.
+func (p *planner) lacksUnstitchedReplica() bool {
+	iterator := p.unsettled.Iterator()
+	iterator.AdvanceIfNeeded(uint32(p.size.Index(p.watermark + 1)))
+	for count := 0; count < maxUrgentRanges && iterator.HasNext(); count++ {
+		segment := p.GetSegment(p.size.Range(int(iterator.Next())))
+		if segment != nil && segment.countCopies().replicated < p.replicas && p.hasTarget(segment) {
+			return true
+		}
+	}
+	return false
 }
 
 // planRanges examines up to limit unsettled ranges from the index first. It returns the next such index, or 0.
