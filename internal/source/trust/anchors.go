@@ -35,7 +35,9 @@ type Anchors struct {
 
 // Add adds anchors. If one contradicts the set, it adds none and returns a ConflictError.
 func (a *Anchors) Add(anchors ...chain.Anchor) error {
+	var highest chain.Sequence
 	for _, anchor := range anchors {
+		highest = max(highest, anchor.Ledger)
 		if anchor.Ledger > MaxLedger {
 			return fmt.Errorf("trusted ledger %d exceeds the limit of %d", anchor.Ledger, MaxLedger)
 		}
@@ -43,6 +45,8 @@ func (a *Anchors) Add(anchors ...chain.Anchor) error {
 			return err
 		}
 	}
+	// A new leader adds a million at once, and growing in steps would copy them five times.
+	a.checkpoints = slices.Grow(a.checkpoints, max(0, highest.CheckpointIndex()+1-len(a.checkpoints)))
 	for _, anchor := range anchors {
 		if _, known := a.GetHash(anchor.Ledger); known || anchor.Ledger == 0 {
 			continue
