@@ -11,6 +11,7 @@ import (
 func TestReadSucceedsIfTheMarkArrivesDuringAnyMiss(t *testing.T) {
 	errMiss := errors.New("no store has a copy")
 	r := new(Reader)
+	r.options.ObserveWait = func(Wait, time.Duration) {}
 	r.local.Store(new(localStore))
 	for unmarkedCount := range 2 * len(retryDelays) {
 		for _, isMarkedInTheEnd := range []bool{true, false} {
