@@ -119,6 +119,11 @@ func checkRoundTrip(t testing.TB, networkID chain.Hash, ledgers []chain.Ledger) 
 		if actual, err := whole.ReadLedger(ledger.Sequence, new([]byte), true); err != nil || !reflect.DeepEqual(actual, getRecords(ledger)) {
 			t.Fatalf("ledger %d differs after the earlier ones; error %v", ledger.Sequence, err)
 		}
+		withoutMeta := getRecords(ledger)
+		withoutMeta.Meta = nil
+		if actual, err := whole.ReadArchiveRecords(ledger.Sequence, new([]byte), true); err != nil || !reflect.DeepEqual(actual, withoutMeta) {
+			t.Fatalf("the archive records of ledger %d differ; error %v", ledger.Sequence, err)
+		}
 		sizes, err := whole.ReadSizes(ledger.Sequence)
 		requireNoError(t, err)
 		block := openBlock(t, content[:sizes.PrefixBytes:sizes.PrefixBytes], nil)

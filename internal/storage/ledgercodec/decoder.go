@@ -126,7 +126,7 @@ func (b *Block) openLedger(sequence chain.Sequence) {
 	if end > len(b.content)-b.heapOffset {
 		reject("it ends within ledger %d", sequence)
 	}
-	b.scripts = append(b.scripts[:0], make([]valueScript, firstLongReference+len(b.longTables[valueScripts])/offsetBytes)...)
+	b.forgetScripts()
 	b.heap = b.content[b.heapOffset:][:end]
 	b.load(start, end-start)
 	position := start
@@ -303,8 +303,8 @@ func (b *Block) writeChanges(transaction *decodedTransaction) {
 	transaction.refund = b.writeUntil(&p, endOfPart)
 }
 
-// writeMeta appends the meta of the open ledger, whose envelopes are decoded.
-func (b *Block) writeMeta() {
+// writeSet appends the meta of the open ledger, whose envelopes are decoded, up to the elements of txProcessing.
+func (b *Block) writeSet() partReader {
 	p := b.openPart(b.directory.frameOffset)
 	token := b.writeTokens(&p)
 	for ; token == tokenEnvelopes; token = b.writeTokens(&p) {
@@ -318,6 +318,14 @@ func (b *Block) writeMeta() {
 		}
 	}
 	requireToken(token, tokenProcessing)
+	if len(b.output) < int(b.directory.set.end) {
+		reject("the set ends at %d, expected %d", len(b.output), b.directory.set.end)
+	}
+	return p
+}
+
+// writeProcessing appends the rest of the meta after writeSet, which has returned p.
+func (b *Block) writeProcessing(p partReader) {
 	for index := range b.transactions {
 		transaction := &b.transactions[index]
 		if b.directory.flags&flagExtensionPoint != 0 {
@@ -368,7 +376,16 @@ func (b *Block) ReadSizes(sequence chain.Sequence) (_ Sizes, err error) {
 
 // ReadLedger returns the records of a ledger. They are in *buffer, which it replaces if that is too small.
 // keepsEarlier promises that the records of the earlier calls are unchanged, so that values are copied from them.
-func (b *Block) ReadLedger(sequence chain.Sequence, buffer *[]byte, keepsEarlier bool) (records Records, err error) {
+func (b *Block) ReadLedger(sequence chain.Sequence, buffer *[]byte, keepsEarlier bool) (Records, error) {
+	return b.readRecords(sequence, buffer, keepsEarlier, true)
+}
+
+// ReadArchiveRecords is ReadLedger without Meta, which saves over half of the work.
+func (b *Block) ReadArchiveRecords(sequence chain.Sequence, buffer *[]byte, keepsEarlier bool) (Records, error) {
+	return b.readRecords(sequence, buffer, keepsEarlier, false)
+}
+
+func (b *Block) readRecords(sequence chain.Sequence, buffer *[]byte, keepsEarlier, needsMeta bool) (records Records, err error) {
 	defer recoverFailure(&err)
 	b.openLedger(sequence)
 	defer b.loadPrefix()()
@@ -396,10 +413,12 @@ func (b *Block) ReadLedger(sequence chain.Sequence, buffer *[]byte, keepsEarlier
 		*buffer = make([]byte, sizeBytes)
 	}
 	b.setOutput((*buffer)[:0], d.metaBytes)
-	b.writeMeta()
+	if p := b.writeSet(); needsMeta {
+		b.writeProcessing(p)
+		records.Meta = slices.Clip(b.output)
+	}
 	b.keepOutput()
-	output := (*buffer)[:d.metaBytes]
-	records.Meta = slices.Clip(output)
+	output := (*buffer)[:len(b.output)]
 	if records.Header = output[max(int(d.set.start)-len(header), 0):d.set.start:d.set.start]; string(records.Header) != string(header) {
 		reject("the header does not precede the set")
 	}

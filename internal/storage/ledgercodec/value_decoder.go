@@ -77,9 +77,19 @@ type valueDecoder struct {
 	generation, firstGeneration uint32
 	earlierOutputs              [][]byte
 	// scripts has the rows of the short and then the long table of value scripts that the open ledger has used.
-	scripts   []valueScript
-	memo      [1 << memoBits]memoCell
-	ancestors [maxDepth]record
+	scripts     []valueScript
+	usedScripts []*valueScript // the elements of scripts that are set
+	memo        [1 << memoBits]memoCell
+	ancestors   [maxDepth]record
+}
+
+// forgetScripts leaves an unused element in d.scripts for each row of the tables. An excerpt uses few of thousands.
+func (d *valueDecoder) forgetScripts() {
+	for _, script := range d.usedScripts {
+		script.code = 0
+	}
+	rowCount := firstLongReference + len(d.longTables[valueScripts])/offsetBytes
+	d.usedScripts, d.scripts = d.usedScripts[:0], slices.Grow(d.scripts[:0], rowCount)[:rowCount]
 }
 
 // forgetOutputs ends the use of the earlier outputs.
@@ -266,7 +276,7 @@ func (d *valueDecoder) readRecord(offset int, into *record) {
 	if known != nil && known.code != 0 {
 		script = *known
 	} else if script, position = d.parseValueScript(offset); known != nil {
-		*known = script
+		*known, d.usedScripts = script, append(d.usedScripts, known)
 	}
 	into.offset, into.patches, into.baseOffset = offset, script.patches, -1
 	into.sizeBytes, into.isState = int(script.code>>sizeShift)*wordBytes, script.code&valueIsState != 0

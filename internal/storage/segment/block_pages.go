@@ -3,18 +3,27 @@ package segment
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"ledgersync/internal/platform/wait"
 )
 
+// maxCachedReadTime exceeds a read of a few pages from the page cache, and is less than one from a disk.
+const maxCachedReadTime = 80 * time.Microsecond
+
 // blockPages is a stored block, of which only the loaded pages are valid.
+//
+// An excerpt needs about a dozen pages, each of which names the next. From the page cache they are cheapest one by one.
+// A disk would be waited for a dozen times, so after one slow read the next gets all that the excerpt may need.
 type blockPages struct {
 	reader       *Reader
 	block        extent
 	content      []byte
 	isPageLoaded []bool
-	// prefetchedBytes is the size of the start of the block for which the disk has been asked.
-	prefetchedBytes int64
+	shiftBytes   int // the offset of the block in its first page
+	// neededBytes is the size of the start of the block that the present excerpt may need.
+	neededBytes int
+	isSlow      bool // whether the latest read took longer than maxCachedReadTime
 }
 
 // reset makes p a block without loaded pages.
@@ -22,38 +31,43 @@ func (p *blockPages) reset(reader *Reader, block extent) {
 	*p = blockPages{
 		reader: reader, block: block, content: slices.Grow(p.content[:0], int(block.sizeBytes))[:block.sizeBytes],
 		isPageLoaded: append(p.isPageLoaded[:0], make([]bool, block.sizeBytes/pagePayloadBytes+2)...),
+		shiftBytes:   int(block.offset % pagePayloadBytes),
 	}
 }
 
-// Load implements ledgercodec.Loader. It reads each run of missing pages at once.
+// findMissingPages returns the first and the last missing page with a byte from start to end. If there is none, first > last.
+func (p *blockPages) findMissingPages(start, end int) (first, last int) {
+	first, last = int(uint32(start+p.shiftBytes)/pagePayloadBytes), int(uint32(end-1+p.shiftBytes)/pagePayloadBytes)
+	for first <= last && p.isPageLoaded[first] {
+		first++
+	}
+	for first < last && p.isPageLoaded[last] {
+		last--
+	}
+	return first, last
+}
+
+// Load implements ledgercodec.Loader, with at most one read.
 func (p *blockPages) Load(start, end int) error {
-	shift := int(p.block.offset % pagePayloadBytes)
-	for page, last := (start+shift)/pagePayloadBytes, (end-1+shift)/pagePayloadBytes; page <= last && start < end; page++ {
-		first := page
-		for page <= last && !p.isPageLoaded[page] {
-			page++
-		}
-		if first == page {
-			continue
-		}
-		from, to := max(first*pagePayloadBytes-shift, 0), min(page*pagePayloadBytes-shift, len(p.content))
-		if _, err := p.reader.pages.ReadAt(p.content[from:to], p.block.offset+int64(from)); err != nil {
-			return err
-		}
-		for ; first < page; first++ {
-			p.isPageLoaded[first] = true
-		}
+	if start >= end {
+		return nil
+	}
+	first, last := p.findMissingPages(start, end)
+	if first > last {
+		return nil
+	} else if p.isSlow {
+		first, last = p.findMissingPages(0, max(end, p.neededBytes))
+	}
+	shift, startTime := p.shiftBytes, time.Now()
+	from, to := max(first*pagePayloadBytes-shift, 0), min((last+1)*pagePayloadBytes-shift, len(p.content))
+	if _, err := p.reader.pages.ReadAt(p.content[from:to], p.block.offset+int64(from)); err != nil {
+		return err
+	}
+	p.isSlow = time.Since(startTime) > maxCachedReadTime
+	for ; first <= last; first++ {
+		p.isPageLoaded[first] = true
 	}
 	return nil
-}
-
-// prefetch starts the disk reads of the first sizeBytes. An excerpt reads about a dozen pages, each of which names
-// the next. So the disk is asked for all that it may need at once, while the process copies only those that it does.
-func (p *blockPages) prefetch(sizeBytes int64) {
-	if sizeBytes > p.prefetchedBytes {
-		p.reader.prefetchExtent(extent{offset: p.block.offset + p.prefetchedBytes, sizeBytes: sizeBytes - p.prefetchedBytes})
-		p.prefetchedBytes = sizeBytes
-	}
 }
 
 // maxCachedBlockBytes exceeds a block of usual ledgers.

@@ -25,6 +25,10 @@ type ledgerDecoder struct {
 	isChecking bool
 	// checkedBytes is then the end of the latest record in a plain block.
 	checkedBytes int
+	// hadSlowRows predicts that the pages of excerpts are not cached either.
+	hadSlowRows bool
+	// omitsMeta allows a ledger without Meta.
+	omitsMeta bool
 	// isLocating makes such a read set located, which is nil for a plain block.
 	isLocating bool
 	located    []ledgerview.Transaction
@@ -152,8 +156,11 @@ func (d *ledgerDecoder) readLedger(row *ledgerRow, sequence chain.Sequence, need
 		}
 		return ledger, err
 	}
-	buffer := d.getBuffer()
-	records, err := d.structured.ReadLedger(sequence, buffer, d.usedCount != 1) // The first buffer starts a reuse of all.
+	buffer, read := d.getBuffer(), d.structured.ReadLedger
+	if d.omitsMeta {
+		read = d.structured.ReadArchiveRecords
+	}
+	records, err := read(sequence, buffer, d.usedCount != 1) // The first buffer starts a reuse of all.
 	if err == nil && d.isChecking {
 		err = d.checkStructured(row, sequence, &records)
 	} else if err == nil && d.isLocating {

@@ -115,6 +115,7 @@ func (r *Reader) deriveFile(ctx context.Context, file archive.File) ([]byte, err
 	compressor := archive.NewCompressor(&content)
 	decoder := r.newDecoder()
 	defer decoder.release()
+	decoder.omitsMeta = true
 	var err error
 	for ledger, readError := range decoder.scanLedgers(file.Checkpoint.CheckpointRange(), true) {
 		compressor.WriteRecord(archive.GetRecord(&ledger, file.Category))

@@ -19,11 +19,14 @@ const (
 	pagePayloadBytes = pageBytes - checksumBytes
 
 	transferBytes = 64 * pageBytes
+	// largeReadBytes holds a block of usual ledgers, so that a slow disk is waited for once.
+	largeReadBytes = 4 * transferBytes
 )
 
 var (
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 	transferPool    = sync.Pool{New: func() any { return new([transferBytes]byte) }}
+	largeReadPool   = sync.Pool{New: func() any { return new([largeReadBytes]byte) }}
 )
 
 func computePageChecksum(payload []byte, first chain.Sequence, pageNumber int64) uint32 {
@@ -133,13 +136,23 @@ func (r *pageReader) readFile(buffer []byte, offset int64) error {
 
 // ReadAt requires that the range is within the content.
 func (r *pageReader) ReadAt(content []byte, offset int64) (int, error) {
+	if len(content) > transferBytes {
+		buffer := largeReadPool.Get().(*[largeReadBytes]byte)
+		defer largeReadPool.Put(buffer)
+		return r.readThrough(buffer[:], content, offset)
+	}
 	buffer := transferPool.Get().(*[transferBytes]byte)
 	defer transferPool.Put(buffer)
+	return r.readThrough(buffer[:], content, offset)
+}
+
+// readThrough is ReadAt with a buffer for the pages.
+func (r *pageReader) readThrough(buffer, content []byte, offset int64) (int, error) {
 	end := min((offset+int64(len(content))+pagePayloadBytes-1)/pagePayloadBytes*pageBytes, r.fileBytes)
 	count := 0
 	for count < len(content) {
 		pageNumber := offset / pagePayloadBytes
-		pages := buffer[:min(transferBytes, end-pageNumber*pageBytes)]
+		pages := buffer[:min(int64(len(buffer)), end-pageNumber*pageBytes)]
 		if err := r.readFile(pages, pageNumber*pageBytes); err != nil {
 			return count, err
 		}

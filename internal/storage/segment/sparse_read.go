@@ -2,6 +2,7 @@ package segment
 
 import (
 	"fmt"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -10,11 +11,13 @@ import (
 
 // newSparseDecoder returns a decoder whose ledgers are valid until the next one, and a function that gives the rows of span.
 func (r *Reader) newSparseDecoder(span chain.Range) (_ *ledgerDecoder, getRow func(chain.Sequence) *ledgerRow, _ error) {
+	startTime := time.Now()
 	rows, err := r.readLedgerRows(span)
 	if err != nil {
 		return nil, nil, err
 	}
 	decoder := r.newDecoder()
+	decoder.hadSlowRows = time.Since(startTime) > maxCachedReadTime
 	decoder.mayReuseMemory = func() bool { return true }
 	return decoder, func(sequence chain.Sequence) *ledgerRow {
 		return new(parseLedgerRow(rows[(sequence-span.First)*ledgerRowBytes:]))
@@ -34,7 +37,7 @@ func (d *ledgerDecoder) readExcerpt(row *ledgerRow, cache *BlockCache, read func
 		d.closeBlock()
 		pages.reset(d.reader, row.block)
 	}
-	pages.prefetch(row.getNeededBytes())
+	pages.neededBytes, pages.isSlow = int(row.getNeededBytes()), d.hadSlowRows
 	block, err := ledgercodec.OpenBlock(pages.content, pages)
 	if err == nil {
 		defer block.Release()

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -145,10 +147,12 @@ func TestSmallBucketsOfContractLedgersAreDerived(t *testing.T) {
 type countingFile struct {
 	io.ReaderAt
 	readCount atomic.Int64
+	delay     time.Duration
 }
 
 func (f *countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.readCount.Add(1)
+	time.Sleep(f.delay)
 	return f.ReaderAt.ReadAt(buffer, offset)
 }
 
@@ -184,4 +188,25 @@ func TestCachedExcerptsEqualUncachedOnesAndReadOnlyTheirRows(t *testing.T) {
 	if cache.Clear(); cachedCount != 1 || countReads() < 2 {
 		t.Errorf("expected one read with the cache and more after Clear, actual %d and %d", cachedCount, file.readCount.Load())
 	}
+}
+
+func TestExcerptWaitsForASlowDiskTwice(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 40})
+	content := source.WriteSegment(t, source.GetRange())
+	synctest.Test(t, func(t *testing.T) {
+		file := &countingFile{ReaderAt: bytes.NewReader(content)}
+		reader, err := segment.Open(file, int64(len(content)))
+		requireNoError(t, err)
+		readExcerpt := func(delay time.Duration) (_ *ledgercodec.Excerpt, readCount int64) {
+			file.delay = delay
+			file.readCount.Store(0)
+			excerpt, err := reader.ReadExcerpt(60, &ledgerview.Selection{Indexes: []int{0, 2}, MetaScope: ledgerview.MetaOfAll}, nil)
+			requireNoError(t, err)
+			return excerpt, file.readCount.Load()
+		}
+		expected, fastCount := readExcerpt(0)
+		if actual, slowCount := readExcerpt(time.Millisecond); slowCount != 2 || fastCount <= 2 || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("expected the same excerpt from 2 slow reads and from more fast ones, actual %d and %d", slowCount, fastCount)
+		}
+	})
 }
