@@ -53,7 +53,7 @@ func TestPagesOfHoldersAdvanceOnASlowStore(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			backend := removedLinesBackend{lookupDuration: lookupDuration, isRead: map[index.KeySet]bool{}}
 			handler := query.NewHandler(backend, query.Options{})
-			path := "/v1/assets/USD:"+keypair.Root("issuer").Address()+"/holders?kinds=trust_lines&ledger=5&limit=32&cursor="
+			path := "/v1/assets/USD:" + keypair.Root("issuer").Address() + "/holders?kinds=trust_lines&ledger=5&limit=32&cursor="
 			for cursor := new(string); cursor != nil; {
 				var page struct {
 					NextCursor *string `json:"next_cursor"`

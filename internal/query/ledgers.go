@@ -227,6 +227,20 @@ func mapLedgers[Result any](ctx context.Context, sequences iter.Seq2[chain.Seque
 		defer reads.Wait() // Their ledgers count against the request's memory.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		// A goroutine takes several reads, since growing a stack for each costs a twentieth of a page.
+		idleReaders := make(chan func())
+		defer close(idleReaders)
+		startRead := func(task func()) {
+			select {
+			case idleReaders <- task:
+			default:
+				reads.Go(func() {
+					for isOpen := true; isOpen; task, isOpen = <-idleReaders {
+						task()
+					}
+				})
+			}
+		}
 		var pending []chan outcome
 		yieldOldest := func() bool {
 			oldest := <-pending[0]
@@ -236,7 +250,7 @@ func mapLedgers[Result any](ctx context.Context, sequences iter.Seq2[chain.Seque
 		for sequence, err := range sequences {
 			done := make(chan outcome, 1)
 			pending = append(pending, done)
-			reads.Go(func() {
+			startRead(func() {
 				current := outcome{err: cmp.Or(err, ctx.Err())}
 				if current.err == nil {
 					current.result, current.err = read(ctx, sequence)

@@ -34,6 +34,11 @@ func (t *parsedTransaction) isOperationSelected(index int, selection *Selection)
 	if !selection.IDs.contains(t.id+ID(index+1)) || (selection.Collection == Payments && !t.isPayment(index)) {
 		return false
 	}
+	// Without meta, the only participants are the transaction's source and the accounts in the operation.
+	if account := selection.Account; account != nil && t.whole == nil && t.source != *account &&
+		!bytes.Contains(t.operations[index].encoded, account[:]) {
+		return false
+	}
 	return hasAccount(selection.Account, func(visit accountVisitor) {
 		t.visitOperationParticipants(index, visit)
 		t.visitEventParticipants(visit)
