@@ -43,3 +43,13 @@ survivors of a failover twice unless each process's last report were persisted t
 | 91 respelled configuration, scenario and trusted hash files | None was misread; 22 were refused with the cause | None |
 | A network endpoint that fails after its first answer | The last segment waited for the follower, although trusted hashes covered it | Chunks take it over after 5 s |
 | `go test -race ./...` on 32 cores that other jobs also loaded | Clusters in the catalog and store tests hit their own timeouts | CI runs 4 packages and 8 tests at a time |
+
+## Alerts for several nodes, the age of a backup, and fewer replicas
+
+The rules aggregated over all targets, so in a shared Prometheus a healthy node hid another's lost leader or lost workers. They now group by the target label `node_id`. The processes
+cannot export that label themselves, because `up` and the absence of a leader need it when nothing answers. `node` and `cluster` already have meanings in Kubernetes.
+
+A node does not see the end of a backup, and one whose data passes through the command never reaches a store's backup route. Keeping a time in the record would let a query token change the record.
+`backup --metrics-file` writes a file for node_exporter instead, as periodic jobs usually do.
+
+Lowering `replicas` asks on a terminal. Refusing it without a terminal and without `--yes` would be safer, but would break scripts and service units that follow the manual of ad0d03ff.
