@@ -118,6 +118,8 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Running the roles as children of `sync`](local-cluster.md)
 - [What status says about a sync](status.md)
 - [Status page, metrics and audit report](operator-surfaces.md)
+- [Named tokens, the access log and reloading](query-tokens.md)
+- [A key for workers, and rotation of the cluster secret](worker-key.md)
 - [The commands besides sync](other-commands.md)
 - [Account files](account-files.md)
 - [Atomic output](atomic-output.md)
