@@ -76,6 +76,12 @@ func (c *valueComparer) compareEncoded(a []byte) int {
 }
 
 func (c *valueComparer) compareAddress() int {
+	switch xdr.ScAddressType(binary.BigEndian.Uint32(c.a)) { // The SDK measures the rare types.
+	case xdr.ScAddressTypeScAddressTypeContract:
+		return c.compareEncoded(c.a[:4+hashSizeBytes])
+	case xdr.ScAddressTypeScAddressTypeAccount:
+		return c.compareEncoded(c.a[:4+accountIDSizeBytes])
+	}
 	return c.compareEncoded(xdr.ScAddressView(c.a).MustRaw())
 }
 
@@ -101,6 +107,10 @@ func (c *valueComparer) compareValue() int {
 		return cmp.Compare(a, b)
 	}
 	switch xdr.ScValType(a) {
+	case xdr.ScValTypeScvAddress:
+		return c.compareAddress()
+	case xdr.ScValTypeScvU32:
+		return c.compareFixed(4)
 	case xdr.ScValTypeScvI32:
 		return c.compareSigned(4)
 	case xdr.ScValTypeScvI64, xdr.ScValTypeScvLedgerKeyNonce:

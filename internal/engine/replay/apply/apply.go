@@ -95,6 +95,7 @@ func (a *Applier) BeginLedger(verifier signature.Verifier, ledger Ledger) {
 		a.rules = getRules(ledger.Version)
 	}
 	a.ledger, a.signatures.verifier, a.signatures.rules = ledger, verifier, &a.rules
+	a.reads.OmitsIssuers = !a.rules.requiresIssuer
 	a.fees, a.feeMeta, a.results = a.fees[:0], a.feeMeta[:0], a.results[:0]
 	clear(a.futureSequenceAccounts)
 }

@@ -22,7 +22,12 @@ func (u uint128) compare(other uint128) int {
 	return cmp.Compare(u.low, other.low)
 }
 
-func (u uint128) isGreater(other uint128) bool { return u.compare(other) > 0 }
+// isGreater has no branch, which would often be mispredicted.
+func (u uint128) isGreater(other uint128) bool {
+	_, borrow := bits.Sub64(other.low, u.low, 0)
+	_, borrow = bits.Sub64(other.high, u.high, borrow)
+	return borrow != 0
+}
 
 func (u uint128) subtract(other uint128) uint128 {
 	low, borrow := bits.Sub64(u.low, other.low, 0)

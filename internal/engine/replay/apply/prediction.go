@@ -24,7 +24,7 @@ func predictOperationReads(reads *state.ReadSet, tx *envelope.Transaction, opera
 	addHolding := func(owner *envelope.AccountID, asset envelope.Asset) {
 		if !asset.IsNative() {
 			reads.AddTrustLine(owner, asset)
-			reads.AddAccount(asset.Issuer())
+			reads.AddIssuer(asset)
 		}
 	}
 	if op.HasSource {

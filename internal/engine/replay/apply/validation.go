@@ -146,9 +146,13 @@ func (a *Applier) isTooEarlyForAccount(conditions *envelope.Preconditions, sourc
 func (a *Applier) checkOperationSignatures(transactionSource state.Account) (areValid bool) {
 	operations := a.tx.Operations
 	areValid = true
+	var isValid bool
 	for index := range operations {
 		op := &operations[index]
-		isValid := a.signatures.checkAccount(op.Source, a.findOperationSource(op, transactionSource), getThresholdLevel(op))
+		// A check with the same account and threshold has the same outcome, and uses the same signatures.
+		if index == 0 || *op.Source != *operations[index-1].Source || getThresholdLevel(op) != getThresholdLevel(&operations[index-1]) {
+			isValid = a.signatures.checkAccount(op.Source, a.findOperationSource(op, transactionSource), getThresholdLevel(op))
+		}
 		switch {
 		case isValid && !areValid:
 			a.appendUnexecutedResult(op)

@@ -21,13 +21,22 @@ type ReadSink interface {
 // ReadSet names entries that a State is expected to load.
 type ReadSet struct {
 	Sink ReadSink
-	keys State // only its key buffer is used
+	// OmitsIssuers makes AddIssuer do nothing.
+	OmitsIssuers bool
+	keys         State // only its key buffer is used
 }
 
 // AddAccount adds an account, unless id is nil.
 func (r *ReadSet) AddAccount(id *envelope.AccountID) {
 	if id != nil {
 		r.Sink.AddKey(r.keys.startKey(xdr.LedgerEntryTypeAccount, id))
+	}
+}
+
+// AddIssuer adds the account that issues asset, which is not the native one.
+func (r *ReadSet) AddIssuer(asset envelope.Asset) {
+	if !r.OmitsIssuers {
+		r.AddAccount(asset.Issuer())
 	}
 }
 
