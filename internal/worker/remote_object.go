@@ -65,6 +65,22 @@ func (b *remoteBucket) startObjectPreparation(l *lease) {
 	})
 }
 
+// checkNeedsObject reports whether the bucket needs an object, as soon as a store has loaded it or has begun to encode one.
+func (b *remoteBucket) checkNeedsObject(l *lease) (bool, error) {
+	loaded := make(chan error, 1)
+	l.worker.leaseGroup.Go(func() { loaded <- b.loadAtStore(l, false) })
+	for {
+		select {
+		case err := <-loaded:
+			return segment.NeedsObject(b.SizeBytes()), err
+		case <-time.After(objectRetryInterval):
+			if b.getRacedObject(l, b.getSourceAddress(l)).getAvailableBytes(l.getBackgroundContext()) > 0 {
+				return true, nil
+			}
+		}
+	}
+}
+
 // getSourceAddress returns the store that has the bucket or is asked first for it, or "" if no store is connected.
 func (b *remoteBucket) getSourceAddress(l *lease) string {
 	if routes, _ := b.listRoutes(l, b.lastAddress.Load()); len(routes) > 0 {
@@ -84,7 +100,7 @@ func (b *remoteBucket) getRacedObject(l *lease, sourceAddress string) *racedObje
 // replicateObject makes one attempt to give the object to the stores of the segment's group or their rivals. It returns those, or nil.
 func (b *remoteBucket) replicateObject(ctx context.Context, l *lease) []protocol.Member {
 	sourceAddress := b.getSourceAddress(l)
-	u := &replicaUpload{lease: l, key: l.getPlacementKey(b.id.Checkpoint), object: b.getRacedObject(l, sourceAddress)}
+	u := &replicaUpload{lease: l, key: l.getHomeKey(b.id.Checkpoint), object: b.getRacedObject(l, sourceAddress)}
 	u.send = func(ctx context.Context, address string, isRival bool, _ func()) error {
 		return b.requestObject(ctx, l, address, sourceAddress, isRival)
 	}

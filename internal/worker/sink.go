@@ -191,6 +191,10 @@ func (s *segmentSink) appendFull(batch queuedBatch) error {
 	if batch.isInShortSegments {
 		uploads = s.replacements
 	}
+	if len(s.full.spool.remoteObjects) > 0 {
+		s.finishAfterLoads(chain.Range{First: s.full.first, Last: last}, uploads)
+		return nil
+	}
 	_, err = s.finishSegment(&s.full, uploads)
 	return err
 }
@@ -217,8 +221,12 @@ func (s *segmentSink) appendBatch(target **openSegment, batch chain.Batch, optio
 		options.Engine, options.NetworkID, options.First = l.node.identity.Engine, l.node.networkID, batch.Ledgers[0].Sequence
 		options.SkipIndex, options.MaxRetainedMetaBytes = l.worker.memory.skipsIndex, l.worker.memory.retainedMetaBytes
 		options.CreateObject = func(id segment.ObjectID) (io.Writer, error) { return activityWriter{content.addObject(id), l}, nil }
-		options.ReferenceObject = func(bucket chain.RemoteBucket) {
-			content.remoteObjects = append(content.remoteObjects, bucket.(*remoteBucket))
+		options.ReferenceObject = func(bucket chain.RemoteBucket) (bool, error) {
+			needsObject, err := bucket.(*remoteBucket).checkNeedsObject(l)
+			if needsObject {
+				content.remoteObjects = append(content.remoteObjects, bucket.(*remoteBucket))
+			}
+			return needsObject, err
 		}
 		writer, err := segment.NewWriter(activityWriter{content, l}, options)
 		if err != nil {
@@ -243,13 +251,38 @@ func (s *segmentSink) chooseConcurrency(batch chain.Batch) int {
 // finishSegment starts the upload of *target and sets it to nil.
 func (s *segmentSink) finishSegment(target **openSegment, uploads *uploadQueue) (chain.Receipt, error) {
 	finished := *target
-	receipt, err := finished.writer.Finish()
-	if err == nil && !s.lease.worker.memory.skipsIndex {
-		finished.spool.prefix, err = finished.writer.GetUploadPrefix()
-	}
+	receipt, err := s.writeEnd(finished)
 	if err == nil {
 		*target = nil
 		uploads.startUpload(receipt.Range, finished.spool)
+	}
+	return receipt, err
+}
+
+// finishAfterLoads is finishSegment for the full segment of ledgers. Its end has the sizes of its remote
+// objects, and is written in the background, so that the replay does not wait for the loads of gigabytes.
+func (s *segmentSink) finishAfterLoads(ledgers chain.Range, uploads *uploadQueue) {
+	finished := s.full
+	s.full = nil
+	finished.spool.objectWriters.Add(1)
+	uploads.startUpload(ledgers, finished.spool)
+	go func() {
+		defer finished.spool.objectWriters.Done()
+		_, err := s.writeEnd(finished)
+		s.abortOnError(err)
+	}()
+}
+
+// writeEnd completes the spool of finished, once the stores have loaded its remote objects.
+func (s *segmentSink) writeEnd(finished *openSegment) (chain.Receipt, error) {
+	for _, bucket := range finished.spool.remoteObjects {
+		if err := bucket.loadAtStore(s.lease, false); err != nil {
+			return chain.Receipt{}, fmt.Errorf("bucket %s: %w", bucket.Hash(), err)
+		}
+	}
+	receipt, err := finished.writer.Finish()
+	if err == nil && !s.lease.worker.memory.skipsIndex {
+		finished.spool.prefix, err = finished.writer.GetUploadPrefix()
 	}
 	return receipt, err
 }

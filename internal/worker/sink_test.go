@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/http"
+	"path"
 	"slices"
+	"strings"
 	"testing"
 
 	"ledgersync/internal/stellar/chain"
@@ -12,6 +15,8 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
 )
 
 // blockingBucket stands for a bucket that takes long to compress. Its start can be read at once.
@@ -67,4 +72,55 @@ func requireTipPassesStoredMerge(t *testing.T, bucketBytes, budgetBytes int64) {
 		t.Fatalf("expected the full segment and progress %d, actual progress %d", last, l.uploaded.Load())
 	}
 	requireEqual(t, "the store has an object", segment.NeedsObject(bucketBytes), f.stores[0].objectCount.Load() == 1)
+}
+
+func TestSegmentsAfterARemoteObjectDoNotWaitForItsLoad(t *testing.T) {
+	// The curr of level 5 that is new at this checkpoint becomes a snap, so the full segment stores it.
+	const first, checkpoint, last = 1536, 1599, 1791
+	const bucketBytes = 64 << 20
+	f := newFixture(t, last)
+	isLoaded := make(chan struct{})
+	f.infos[0].Address = f.serve(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch hash, _ := chain.ParseHash(path.Base(request.URL.Path)); {
+		case strings.HasSuffix(request.URL.Path, storeclient.ProgressSuffix):
+			_, _ = io.WriteString(response, "1")
+		case request.Method == http.MethodPost:
+			keepAlive := transport.StartKeepAlive(response, func() bool { return true })
+			<-isLoaded
+			if keepAlive.Stop(); strings.HasPrefix(request.URL.Path, storeclient.ObjectsPath) {
+				_, _ = io.WriteString(response, "1")
+			} else {
+				_ = segment.EncodeFile(response, bytes.NewReader(storeclient.AppendAnswerHeader(nil, hash, bucketBytes, 0)))
+			}
+		default:
+			f.stores[0].ServeHTTP(response, request)
+		}
+	}))
+	source := segmenttest.ReplayChain(t, f.chain, last)
+	buckets := source.Snapshots[checkpoint].NewBuckets
+	hash := slices.MaxFunc(buckets, func(a, b chain.Bucket) int { return int(a.SizeBytes() - b.SizeBytes()) }).Hash()
+	buckets[slices.IndexFunc(buckets, func(bucket chain.Bucket) bool { return bucket.Hash() == hash })] =
+		&remoteBucket{id: segment.ObjectID{Checkpoint: checkpoint, Hash: hash}, hasShadows: true}
+
+	w, err := newWorker(f.options, f.memory, f.fs)
+	requireNoError(t, err)
+	requireNoError(t, w.applyCommand(t.Context(), &protocol.WorkerCommand{Settings: &f.settings, Stores: f.infos}))
+	defer w.node.close()
+	l := newLease(t.Context(), w, protocol.Lease{Kind: protocol.LeaseReplay, Range: chain.Range{First: first, Last: last}})
+	sink := startSink(l, newByteBudget(1), source.GetWriterOptions(first).Start)
+	for sequence := chain.Sequence(first); sequence <= last; sequence += chain.CheckpointLedgers {
+		sink.addBatch(source.GetBatch(sequence.CheckpointRange()), 0)
+	}
+	testutil.WaitUntil(t, "the second segment is uploaded", func() bool { return len(f.stores[0].listRanges()) > 0 })
+	requireEqual(t, "segments before the load", []chain.Range{{First: first + testSegmentSize, Last: last}}, f.stores[0].listRanges())
+	close(isLoaded)
+	sink.finish()
+	requireNoError(t, context.Cause(l.ctx))
+	content := f.stores[0].takeSegments()[chain.Range{First: first, Last: first + testSegmentSize - 1}]
+	reader, err := segment.Open(bytes.NewReader(content), int64(len(content)))
+	requireNoError(t, err)
+	info, err := reader.FindBucket(hash)
+	if err != nil || info.Storage != segment.StorageObject || info.SizeBytes != bucketBytes || l.uploaded.Load() != last {
+		t.Fatalf("expected an object of %d bytes and progress %d, actual %+v and %d, error %v", bucketBytes, last, info, l.uploaded.Load(), err)
+	}
 }

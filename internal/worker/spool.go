@@ -49,7 +49,7 @@ type spool struct {
 	prefix []byte
 	// objects holds the large buckets of a segment, which a store needs first.
 	objects map[segment.ObjectID]*spool
-	// objectWriters counts the goroutines that are still writing objects.
+	// objectWriters counts the goroutines that are still writing objects, or waiting for remoteObjects to write the end of the segment.
 	objectWriters sync.WaitGroup
 	// remoteObjects holds those that a store makes itself.
 	remoteObjects []*remoteBucket

@@ -40,9 +40,9 @@ type WriterOptions struct {
 	CreateObject func(ObjectID) (io.Writer, error)
 	// DeferObject, if not nil, receives the function that writes such an object, which Append then does not wait for. The caller keeps the bucket until it returns.
 	DeferObject func(write func() error)
-	// ReferenceObject is called instead for a chain.RemoteBucket, whose object the caller
-	// has another process make. It may be nil if no such bucket is appended.
-	ReferenceObject func(chain.RemoteBucket)
+	// ReferenceObject is called instead for a stored chain.RemoteBucket. It reports whether that needs an object, which the caller has another
+	// process make. Such a bucket must be loaded before Finish, and any other at once. It may be nil if no remote bucket is appended.
+	ReferenceObject func(chain.RemoteBucket) (needsObject bool, _ error)
 	// IsTemporary marks a segment at the tip, which a full one will replace. It stores no bucket
 	// that is a merge of others, so a large bucket does not delay its ledgers.
 	IsTemporary bool
@@ -75,6 +75,8 @@ type Writer struct {
 	runningDigest chain.Hash
 	ledgerRows    []ledgerRow
 	fileRows      []fileRow
+	// remoteObjects holds the buckets whose rows get their sizes in Finish, by the index of the row.
+	remoteObjects map[int]chain.RemoteBucket
 	provenance    []chain.Provenance
 	lastUnproven  chain.Sequence // the newest ledger whose state does not follow from its meta
 	spans         spanTracker
@@ -299,6 +301,9 @@ func (w *Writer) writeEnd() (chain.Receipt, error) {
 		if err := runTasks(w.pages, []task{w.finishBlock()}, 1); err != nil {
 			return chain.Receipt{}, err
 		}
+	}
+	if err := w.setObjectSizes(); err != nil {
+		return chain.Receipt{}, err
 	}
 	w.footer.DataEnd, w.footer.TableOffset, w.footer.FileCount = w.pages.offset, w.pages.offset, uint32(len(w.fileRows))
 	receipt := chain.Receipt{

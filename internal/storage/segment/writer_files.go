@@ -64,12 +64,9 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 			}
 		}
 		if isRemote {
-			if err := remote.Load(); err != nil {
+			if needsObject, err := w.referenceObject(remote); err != nil {
 				return nil, fmt.Errorf("bucket %s: %w", row.hash, err)
-			}
-			if NeedsObject(remote.SizeBytes()) {
-				row.kind, row.sizeBytes = kindObject, remote.SizeBytes()
-				w.options.ReferenceObject(remote)
+			} else if needsObject {
 				continue
 			}
 		}
@@ -85,6 +82,27 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 		})
 	}
 	return tasks, nil
+}
+
+// referenceObject makes the newest file row that of the object of bucket, if that needs one.
+func (w *Writer) referenceObject(bucket chain.RemoteBucket) (needsObject bool, err error) {
+	if needsObject, err = w.options.ReferenceObject(bucket); needsObject {
+		if w.remoteObjects == nil {
+			w.remoteObjects = map[int]chain.RemoteBucket{}
+		}
+		w.fileRows[len(w.fileRows)-1].kind, w.remoteObjects[len(w.fileRows)-1] = kindObject, bucket
+	}
+	return needsObject, err
+}
+
+// setObjectSizes completes the rows of referenceObject. A bad copy of a small bucket can be large, so its proven size decides.
+func (w *Writer) setObjectSizes() error {
+	for index, bucket := range w.remoteObjects {
+		if w.fileRows[index].sizeBytes = bucket.SizeBytes(); !NeedsObject(bucket.SizeBytes()) {
+			return fmt.Errorf("%w: bucket %s has %d bytes, too few for an object", bucketlist.ErrDeepUnavailable, bucket.Hash(), bucket.SizeBytes())
+		}
+	}
+	return nil
 }
 
 // isStateProven reports whether the meta of every ledger that the segment has of the newest checkpoint is proven.
