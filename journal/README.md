@@ -111,6 +111,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Answers that are complete, or say what they omit](partial-answers.md)
 - [Horizon's history API](horizon-api.md)
 - [Statements that add up](statements.md)
+- [The Parquet export, and other bulk answers](warehouse-export.md)
 - [XDR as JSON](xdr-json.md)
 
 ## Commands and operation

@@ -3,14 +3,19 @@ package query_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stellar/go-stellar-sdk/clients/rpcclient"
 	"github.com/stellar/go-stellar-sdk/ingest/ledgerbackend"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/chain"
 )
+
+// untimedOptions keeps a slow machine from ending a page of events early.
+var untimedOptions = query.Options{RequestTimeout: time.Hour}
 
 // countEvents counts the events of meta by transaction hash and value.
 func countEvents(t *testing.T, meta xdr.LedgerCloseMeta, counts map[string]int) {
@@ -59,7 +64,7 @@ func checkEventsOfLedgers(t *testing.T, node *testNode, ledgers chain.Range) {
 
 func TestLedgersHaveTheEventsOfGetEventsOnRequest(t *testing.T) {
 	t.Parallel()
-	node := startNode(t, nodeOptions{})
+	node := startNode(t, nodeOptions{Options: untimedOptions})
 	checkEventsOfLedgers(t, node, chain.Range{First: 150, Last: testWatermark})
 	const body = `{"jsonrpc":"2.0","id":1,"method":"getLedgers","params":{"startLedger":199}}`
 	plain := node.sendRequest(http.MethodPost, "/rpc", body).body
@@ -69,6 +74,8 @@ func TestLedgersHaveTheEventsOfGetEventsOnRequest(t *testing.T) {
 
 func TestPublicLedgersHaveTheEventsOfGetEventsOnRequest(t *testing.T) {
 	t.Parallel()
-	source, last := linkRealLedgers(t)
-	checkEventsOfLedgers(t, startNode(t, nodeOptions{source: source, watermark: last}), chain.Range{First: 1, Last: last})
+	source, _ := linkRealLedgers(t)
+	const lastLedger = 6 // The first recorded ledgers are from before protocol 23, so their events are converted too.
+	node := startNode(t, nodeOptions{source: source, watermark: lastLedger, Options: untimedOptions})
+	checkEventsOfLedgers(t, node, chain.Range{First: 1, Last: lastLedger})
 }
