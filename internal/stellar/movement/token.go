@@ -1,6 +1,7 @@
 package movement
 
 import (
+	"bytes"
 	"fmt"
 	"math/big"
 
@@ -26,13 +27,18 @@ type TokenMovement struct {
 	Amount   *big.Int   // in the token's smallest unit
 }
 
-// ListTokenMovements returns the movements of SEP-41 tokens in the events of a transaction, which may have no meta.
-func ListTokenMovements(stored *ledgerview.Transaction, networkID chain.Hash) (movements []TokenMovement, err error) {
+// ListTokenMovements returns the movements of SEP-41 tokens in those events of a transaction that contain key: at least
+// the ones whose token or side has that key. The transaction may have no meta.
+func ListTokenMovements(stored *ledgerview.Transaction, key [32]byte, networkID chain.Hash) (movements []TokenMovement, err error) {
 	if !stored.IsContractTransaction {
 		return nil, nil
 	}
 	var encoded []xdr.ContractEventView
-	err = stored.VisitMeta(ledgerview.MetaVisitor{VisitEvent: func(_ int, event xdr.ContractEventView) { encoded = append(encoded, event) }})
+	err = stored.VisitMeta(ledgerview.MetaVisitor{VisitEvent: func(_ int, event xdr.ContractEventView) {
+		if bytes.Contains(event.MustRaw(), key[:]) {
+			encoded = append(encoded, event)
+		}
+	}})
 	if err != nil {
 		return nil, fmt.Errorf("transaction %s: %w", stored.Hash, err)
 	}

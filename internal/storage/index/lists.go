@@ -115,6 +115,19 @@ func newListKey(kind listKind, ownerPrefix, member uint64) Key {
 // HasAddresses reports whether the members of l are addresses, not ledger entries.
 func (l List) HasAddresses() bool { return l.Kind >= listTokenHolders }
 
+// GetSelection returns a selection that has each transaction which changes an entry of l. There is none for the lists of lumens.
+func (l List) GetSelection() (selection ledgerview.Selection, isSelective bool) {
+	if len(l.Owner) < len(chain.Hash{}) {
+		return selection, false
+	}
+	// Each entry names the owner of its list, or the issuer with which an asset ends.
+	owner := new([32]byte(l.Owner[len(l.Owner)-len(chain.Hash{}):]))
+	if l.Kind >= listAssetContractBalances {
+		return ledgerview.Selection{Contract: owner, MetaScope: ledgerview.MetaOfContractTransactions}, true
+	}
+	return ledgerview.Selection{Account: owner, MetaScope: ledgerview.MetaOfAll}, true
+}
+
 // IsCreatedBy reports whether change creates an entry of l. It uses the Must accessors of views.
 func (l List) IsCreatedBy(change *ledgerview.Change) (isCreated bool) {
 	visitLists(change, func(change *ledgerview.Change, kind listKind, owner []byte) {

@@ -4,26 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
-	"maps"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
-	"ledgersync/internal/storage/segment"
-	"ledgersync/internal/store/segmentstore"
 )
 
-const (
-	// minSearchedMembers is how many members a store returns at least, since any number of them may have been removed.
-	minSearchedMembers = 1024
-	// maxMemberReads is the number of ledgers that one ReadMembers reads at once.
-	maxMemberReads = 4
-)
+// minSearchedMembers is how many members a store returns at least, since any number of them may have been removed.
+const minSearchedMembers = 1024
 
 type membersRequest struct {
 	List   index.List
@@ -120,8 +108,8 @@ func (r *Reader) readLastCreated(ctx context.Context, list index.List, candidate
 ) ([]EntryVersion, error) {
 	requests := entryRequests{}
 	for _, candidate := range candidates {
-		request := requests.getRequest(candidate.Ledgers[len(candidate.Ledgers)-1])
-		request.List, request.Members = list, append(request.Members, candidate.Member)
+		request := requests.getRequest(list, candidate.Ledgers[len(candidate.Ledgers)-1])
+		request.Members = append(request.Members, candidate.Member)
 	}
 	created, err := r.readEntries(ctx, requests)
 	if err != nil {
@@ -133,12 +121,12 @@ func (r *Reader) readLastCreated(ctx context.Context, list index.List, candidate
 			seenKeys[string(version.Key)], versions = true, append(versions, version)
 		}
 	}
-	if err := r.updateVersions(ctx, versions, asOf); err != nil {
+	if err := r.updateVersions(ctx, list, versions, asOf); err != nil {
 		return nil, err
 	}
 	for i := range versions {
 		if version := &versions[i]; version.IsEvicted {
-			previous, err := r.findVersion(ctx, version.Key, version.Ledger-1)
+			previous, err := r.findVersion(ctx, list, version.Key, version.Ledger-1)
 			if err != nil {
 				return nil, err
 			}
@@ -149,7 +137,7 @@ func (r *Reader) readLastCreated(ctx context.Context, list index.List, candidate
 }
 
 // updateVersions replaces each of versions by the newest at or below asOf.
-func (r *Reader) updateVersions(ctx context.Context, versions []EntryVersion, asOf chain.Sequence) error {
+func (r *Reader) updateVersions(ctx context.Context, list index.List, versions []EntryVersion, asOf chain.Sequence) error {
 	keySets := make([]index.KeySet, len(versions))
 	for i, version := range versions {
 		keySets[i] = index.NewEntrySet(version.Key)
@@ -161,7 +149,7 @@ func (r *Reader) updateVersions(ctx context.Context, versions []EntryVersion, as
 	requests, outdated := entryRequests{}, map[string]*EntryVersion{}
 	for i := range versions {
 		if ledger := newest[keySets[i].Key]; ledger != versions[i].Ledger {
-			request := requests.getRequest(max(ledger, versions[i].Ledger))
+			request := requests.getRequest(list, max(ledger, versions[i].Ledger))
 			request.Keys, outdated[string(versions[i].Key)] = append(request.Keys, versions[i].Key), &versions[i]
 		}
 	}
@@ -176,7 +164,7 @@ func (r *Reader) updateVersions(ctx context.Context, versions []EntryVersion, as
 		}
 	}
 	for _, version := range outdated { // The newest hit was that of another entry with the same index key.
-		if *version, err = r.findVersion(ctx, version.Key, asOf); err != nil {
+		if *version, err = r.findVersion(ctx, list, version.Key, asOf); err != nil {
 			return err
 		}
 	}
@@ -184,11 +172,11 @@ func (r *Reader) updateVersions(ctx context.Context, versions []EntryVersion, as
 }
 
 // findVersion confirms each candidate, so it does not depend on unique index keys. Ledger is 0 if no ledger changed the entry.
-func (r *Reader) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (EntryVersion, error) {
+func (r *Reader) findVersion(ctx context.Context, list index.List, ledgerKey []byte, asOf chain.Sequence) (EntryVersion, error) {
 	for sequence, err := range r.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
 		var versions []EntryVersion
 		if err == nil {
-			versions, err = r.readEntries(ctx, entryRequests{sequence: {Ledger: sequence, Keys: [][]byte{ledgerKey}}})
+			versions, err = r.readEntries(ctx, entryRequests{sequence: {Ledger: sequence, List: list, Keys: [][]byte{ledgerKey}}})
 		}
 		if err != nil {
 			return EntryVersion{}, err
@@ -197,92 +185,4 @@ func (r *Reader) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.S
 		}
 	}
 	return EntryVersion{Key: ledgerKey}, nil
-}
-
-// readEntriesRequest selects the entries with Keys that Ledger changed, and those of Members that it added to List.
-type readEntriesRequest struct {
-	Ledger  chain.Sequence
-	Keys    [][]byte
-	List    index.List
-	Members []uint64 // ascending
-}
-
-type readEntriesReply struct{ Versions []EntryVersion }
-
-type entryRequests map[chain.Sequence]*readEntriesRequest
-
-func (e entryRequests) getRequest(ledger chain.Sequence) *readEntriesRequest {
-	if e[ledger] == nil {
-		e[ledger] = &readEntriesRequest{Ledger: ledger}
-	}
-	return e[ledger]
-}
-
-// readEntries returns the versions that requests select, in no particular order.
-func (r *Reader) readEntries(ctx context.Context, requests entryRequests) (versions []EntryVersion, _ error) {
-	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxMemberReads)
-	for _, sequence := range slices.Sorted(maps.Keys(requests)) {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return fmt.Errorf("%w: %w", ErrUnavailable, err)
-			}
-			reply, err := readEntriesOperation.route(ctx, r, sequence, requests[sequence])
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				versions = append(versions, reply.Versions...)
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	return versions, err
-}
-
-var readEntriesOperation = operation[readEntriesRequest, readEntriesReply]{"ReadEntries", execution.readEntries}
-
-// readEntries adds nothing to the cache, as readBalances does not.
-func (e execution) readEntries(request *readEntriesRequest) (*readEntriesReply, error) {
-	reply := new(readEntriesReply)
-	extract := func(ledger *chain.Ledger) (err error) {
-		if reply.Versions, err = request.extractVersions(ledger); err != nil {
-			return fmt.Errorf("ledger %d: %w", ledger.Sequence, err)
-		}
-		return nil
-	}
-	if cached := e.reader.cache.get(request.Ledger); cached != nil {
-		return reply, extract(&cached.Ledger)
-	}
-	return reply, e.segments.ReadInScope(segmentstore.ScopeStitched, request.Ledger, func(source *segment.Reader) error {
-		return source.VisitMeta([]chain.Sequence{request.Ledger}, extract)
-	})
-}
-
-func (r *readEntriesRequest) extractVersions(ledger *chain.Ledger) (versions []EntryVersion, err error) {
-	isEvicted := map[string]bool{} // has the selected keys
-	for _, key := range r.Keys {
-		isEvicted[string(key)] = false
-	}
-	err = ledgerview.VisitLedgerMeta(ledger.Meta, ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
-		_, isSelected := isEvicted[string(change.Key)]
-		if !isSelected && len(r.Members) > 0 && r.List.IsCreatedBy(change) {
-			_, isSelected = slices.BinarySearch(r.Members, index.GetEntryMember(change.Key))
-		}
-		if isSelected {
-			isEvicted[string(change.Key)] = change.Stage == ledgerview.StageEviction
-		}
-	}})
-	if err != nil {
-		return nil, err
-	}
-	entries, err := ledgerview.GetFinalEntries(ledger.Meta, func(key []byte) bool {
-		_, isSelected := isEvicted[string(key)]
-		return isSelected
-	})
-	for key, entry := range entries {
-		versions = append(versions, EntryVersion{Key: []byte(key), Entry: bytes.Clone(entry), Ledger: ledger.Sequence, IsEvicted: isEvicted[key]})
-	}
-	return versions, err
 }
