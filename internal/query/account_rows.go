@@ -52,18 +52,10 @@ func (h *Handler) readContractActivity(ctx context.Context, scope statement.Cont
 	return statement.ExtractContractActivity(scope, sequence, closeTime, transactions, networkID)
 }
 
-// selectAddress selects at least the transactions that name an account or a contract.
-func selectAddress(address movement.Address, scope ledgerview.MetaScope) ledgerview.Selection {
-	if address.IsContract() {
-		return ledgerview.Selection{Contract: &address.Key, MetaScope: scope}
-	}
-	return ledgerview.Selection{Account: &address.Key, MetaScope: scope}
-}
-
-// readAddressTransactions returns the transactions of one ledger that selectAddress selects.
+// readAddressTransactions returns at least the transactions of one ledger that name an account or a contract.
 func (h *Handler) readAddressTransactions(ctx context.Context, address movement.Address, sequence chain.Sequence,
 	scope ledgerview.MetaScope) (closeTime int64, transactions []ledgerview.Transaction, _ error) {
-	excerpt, err := h.readExcerpt(ctx, sequence, selectAddress(address, scope))
+	excerpt, err := h.readExcerpt(ctx, sequence, ledgerview.Selection{Account: &address.Key, MetaScope: scope})
 	if err != nil {
 		return 0, nil, err
 	}

@@ -174,7 +174,7 @@ type accountTransaction struct {
 
 // readAccountTransactions returns the account's transactions in one ledger that follow the cursor, in the requested order.
 func (h *Handler) readAccountTransactions(ctx context.Context, request *historyRequest, sequence chain.Sequence) ([]accountTransaction, error) {
-	excerpt, err := h.readExcerpt(ctx, sequence, selectAddress(request.account, ledgerview.MetaOfAll))
+	excerpt, err := h.readExcerpt(ctx, sequence, ledgerview.Selection{Account: &request.account.Key, MetaScope: ledgerview.MetaOfAll})
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ const (
 	MetaOfAll
 )
 
-// Selection selects the transactions of one ledger that match Indexes, Hash, Account or Contract. The zero value selects none.
+// Selection selects the transactions of one ledger that match Indexes, Hash or Account. The zero value selects none.
 type Selection struct {
 	_ struct{} `cbor:",toarray"`
 	// Indexes are zero-based, in apply order. One beyond the ledger selects nothing.
@@ -26,10 +26,9 @@ type Selection struct {
 	Hash chain.Hash
 	// Account, unless nil, selects at least the transactions that have it as an AccountID, MuxedAccount, SignerKey or SCAddress
 	// in their envelope, their result, or the meta that MetaScope covers. The caller confirms them.
+	// It may be the ID of a contract, which also selects that contract's events.
 	Account   *[32]byte
 	MetaScope MetaScope
-	// Contract, unless nil, selects the contract transactions that have its ID in their envelope, or in the meta that MetaScope covers.
-	Contract *[32]byte
 }
 
 // Covers reports whether the meta of a transaction is read.
@@ -40,9 +39,6 @@ func (s MetaScope) Covers(isContractTransaction bool) bool {
 // Matches reports whether s selects transaction, which has meta only if s.MetaScope covers it.
 func (s *Selection) Matches(transaction *Transaction) bool {
 	if slices.Contains(s.Indexes, transaction.Index) || (transaction.HasHash(s.Hash) && !s.Hash.IsZero()) {
-		return true
-	}
-	if s.Contract != nil && transaction.IsContractTransaction && transaction.MayAffectAccount(*s.Contract) {
 		return true
 	}
 	return s.Account != nil && (bytes.Contains(transaction.Result, s.Account[:]) || transaction.MayAffectAccount(*s.Account))

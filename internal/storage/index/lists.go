@@ -122,9 +122,6 @@ func (l List) GetSelection() (selection ledgerview.Selection, isSelective bool) 
 	}
 	// Each entry names the owner of its list, or the issuer with which an asset ends.
 	owner := new([32]byte(l.Owner[len(l.Owner)-len(chain.Hash{}):]))
-	if l.Kind >= listAssetContractBalances {
-		return ledgerview.Selection{Contract: owner, MetaScope: ledgerview.MetaOfContractTransactions}, true
-	}
 	return ledgerview.Selection{Account: owner, MetaScope: ledgerview.MetaOfAll}, true
 }
 

@@ -29,7 +29,7 @@ func isID(data []byte, index int) bool {
 	return true
 }
 
-// accountFilter is the set of the fingerprints of the accounts in one transaction.
+// accountFilter is the set of the fingerprints of the accounts and contracts in one transaction.
 type accountFilter [4]uint64
 
 func (f *accountFilter) add(fingerprint byte) { f[fingerprint/64] |= 1 << (fingerprint % 64) }
@@ -41,10 +41,12 @@ func (f *accountFilter) contains(fingerprint byte) bool {
 // getFingerprint returns a byte that vanity keys do not choose.
 func getFingerprint(account []byte) byte { return account[hashBytes/2] }
 
-// addAccounts adds each ID in data that follows the type of an AccountID or of a pool share, or the type and the number of a muxed account.
+// addAccounts adds each ID in data that follows the type of an AccountID, of a contract's address or of a pool share,
+// or the type and the number of a muxed account. The contract of an event follows the same word as an address, since it is optional.
 // Stored blocks depend on this rule, so it must never change.
 func (f *accountFilter) addAccounts(data []byte) {
 	const (
+		contract     = uint32(xdr.ScAddressTypeScAddressTypeContract)
 		poolShare    = uint32(xdr.AssetTypeAssetTypePoolShare)
 		muxedAccount = uint32(xdr.CryptoKeyTypeKeyTypeMuxedEd25519)
 		muxedAddress = uint32(xdr.ScAddressTypeScAddressTypeMuxedAccount)
@@ -64,7 +66,7 @@ func (f *accountFilter) addAccounts(data []byte) {
 		}
 		// The number of a muxed account may have two large words.
 		for index := start; index <= min(start+2, end-idWords); index++ {
-			if (index >= 1 && (getWord(data, index-1) == 0 || getWord(data, index-1) == poolShare)) ||
+			if (index >= 1 && (getWord(data, index-1) == 0 || getWord(data, index-1) == contract || getWord(data, index-1) == poolShare)) ||
 				(index >= 3 && (getWord(data, index-3) == muxedAccount || getWord(data, index-3) == muxedAddress)) {
 				f.add(getFingerprint(data[index*wordBytes:]))
 			}

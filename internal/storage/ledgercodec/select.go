@@ -91,8 +91,7 @@ func (b *Block) selectTransactions(sequence chain.Sequence, matcher *rowMatcher,
 	form := b.selectForm(excerpt.Header)
 	var candidates []candidate
 	for index, current := range b.iterateRows {
-		// The rows do not list contracts.
-		mayHaveAccount := matcher.mayHaveAccount(current) || (matcher.selection.Contract != nil && index >= d.classicCount)
+		mayHaveAccount := matcher.mayHaveAccount(current)
 		if mayHaveAccount || matcher.mayHaveHash(current) || slices.Contains(matcher.selection.Indexes, index) {
 			candidates = append(candidates, candidate{index, current.offset, mayHaveAccount})
 		}

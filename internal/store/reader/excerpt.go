@@ -57,7 +57,7 @@ func (e execution) readExcerpt(request *readExcerptRequest) (*Excerpt, error) {
 
 // selectTransactions returns copies of the selected transactions.
 func (l *Ledger) selectTransactions(networkID chain.Hash, selection *ledgerview.Selection) ([]ledgerview.Transaction, error) {
-	if selection.Account == nil && selection.Contract == nil && selection.Hash.IsZero() && len(selection.Indexes) == 0 {
+	if selection.Account == nil && selection.Hash.IsZero() && len(selection.Indexes) == 0 {
 		return nil, nil
 	}
 	transactions, err := l.GetTransactions(networkID)

@@ -98,6 +98,9 @@ func (r *readEntriesRequest) readFromExcerpt(source *segment.Reader, cache *segm
 	if !isSelective {
 		return nil, false, nil
 	}
+	if len(r.Keys) == 1 && ledgerview.IsContractBalanceKey(r.Keys[0]) { // Far fewer transactions name a holder than its asset.
+		selection.Account = (*[32]byte)(ledgerview.GetBalanceHolder(r.Keys[0]))
+	}
 	excerpt, err := source.ReadExcerpt(r.Ledger, &selection, cache)
 	if err != nil || excerpt == nil || excerpt.HasUpgrades {
 		return nil, false, err
