@@ -65,11 +65,15 @@ func (h *Handler) selectHeldBalances(ctx context.Context, versions []entryVersio
 }
 
 // findHeldBalances returns all balances of a contract after ledger asOf, in the order of an account's.
-func (h *Handler) findHeldBalances(ctx context.Context, contractID chain.Hash, asOf chain.Sequence) ([]heldBalance, error) {
+// It reads parallelCount ledgers at once.
+func (h *Handler) findHeldBalances(ctx context.Context, contractID chain.Hash, asOf chain.Sequence, parallelCount int) ([]heldBalance, error) {
 	list := index.NewContractBalanceList(contractID)
 	var versions []entryVersion
 	for after, isFirst := uint64(0), true; isFirst || after != 0; isFirst = false {
-		found, next, err := h.readMembers(ctx, list, after, asOf, maxContractBalances+1-len(versions))
+		if err := reserveMemory(ctx, 0); err != nil {
+			return nil, err
+		}
+		found, next, err := h.backend.ReadMembers(ctx, list, after, asOf, maxContractBalances+1-len(versions), parallelCount)
 		if err != nil {
 			return nil, err
 		}
@@ -104,14 +108,15 @@ func (h *Handler) findContracts(ctx context.Context, contracts []chain.Hash, asO
 	var mutex sync.Mutex
 	found, balanceCount := make(map[chain.Hash]accountBalances, len(contracts)), 0
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(limitParallelReads(ctx, maxBulkReads)/4, 1)) // Each reads several ledgers at once.
+	parallelCount := limitParallelReads(ctx, maxBulkReads)
+	group.SetLimit(parallelCount)
 	slices.SortFunc(contracts, func(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) })
 	for _, contractID := range slices.Compact(contracts) {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			held, err := h.findHeldBalances(ctx, contractID, asOf)
+			held, err := h.findHeldBalances(ctx, contractID, asOf, max(parallelCount/len(contracts), 1))
 			exists := len(held) > 0
 			if err == nil && !exists {
 				exists, err = h.hasContractExisted(ctx, contractID, asOf)

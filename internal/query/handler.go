@@ -75,7 +75,8 @@ type Backend interface {
 	SearchUnion(ctx context.Context, keys []index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error]
 	SearchMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) ([]index.Candidate, uint64, error)
 	CountMembers(ctx context.Context, list index.List, within chain.Range) (int, error)
-	ReadMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) ([]reader.EntryVersion, uint64, error)
+	ReadMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence,
+		limit, parallelCount int) ([]reader.EntryVersion, uint64, error)
 	SearchNewestAfterGap(ctx context.Context, keys []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, chain.Sequence, error)
 	SearchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error)
 	ReadBalances(ctx context.Context, selections []reader.BalanceSelection) ([]reader.EntryVersion, error)

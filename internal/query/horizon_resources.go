@@ -227,7 +227,7 @@ func (h *Handler) describeHorizonAccount(ctx context.Context, request *http.Requ
 	}
 	for after, isFirst := uint64(0), true; isFirst || after != 0; isFirst = false {
 		var data []entryVersion
-		if data, after, err = h.backend.ReadMembers(ctx, index.NewDataList(account), after, asOf, maxSubentries); err != nil {
+		if data, after, err = h.readMembers(ctx, index.NewDataList(account), after, asOf, maxSubentries); err != nil {
 			return nil, err
 		}
 		versions = append(versions, data...)

@@ -93,7 +93,7 @@ func requireMembers(t *testing.T, backend query.Backend, source *testChain, asOf
 		}
 		var members []uint64
 		for after, isFirst := uint64(0), true; isFirst || after != 0; isFirst = false {
-			versions, next, err := backend.ReadMembers(t.Context(), list, after, asOf, limit)
+			versions, next, err := backend.ReadMembers(t.Context(), list, after, asOf, limit, 4)
 			requireNoError(t, err)
 			for _, version := range versions {
 				actual[string(version.Key)], members = version.Entry, append(members, index.GetEntryMember(version.Key))
@@ -156,8 +156,8 @@ func TestContractBalanceStaysInItsListsAfterEviction(t *testing.T) {
 		t.Fatalf("expected a balance of a contract, actual counts %v", counts)
 	}
 	for _, list := range listOwningLists(entry.Data) {
-		live, _, liveError := backend.ReadMembers(t.Context(), list, 0, 1, 10)
-		evicted, _, evictedError := backend.ReadMembers(t.Context(), list, 0, 3, 10)
+		live, _, liveError := backend.ReadMembers(t.Context(), list, 0, 1, 10, 4)
+		evicted, _, evictedError := backend.ReadMembers(t.Context(), list, 0, 3, 10, 4)
 		requireNoError(t, errors.Join(liveError, evictedError))
 		if len(live) != 1 || len(evicted) != 1 || live[0].IsEvicted || !evicted[0].IsEvicted || !bytes.Equal(evicted[0].Entry, live[0].Entry) {
 			t.Errorf("list %v: expected one entry before and after its eviction, actual %v and %v", list, live, evicted)

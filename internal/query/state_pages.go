@@ -132,7 +132,7 @@ func (h *Handler) readMembers(ctx context.Context, list index.List, after uint64
 	if err := reserveMemory(ctx, 0); err != nil {
 		return nil, 0, err
 	}
-	return h.backend.ReadMembers(ctx, list, after, asOf, limit)
+	return h.backend.ReadMembers(ctx, list, after, asOf, limit, limitParallelReads(ctx, maxBulkReads))
 }
 
 // hasMembers reports whether list may have a member after ledger asOf. It reads no ledger.

@@ -102,7 +102,7 @@ func (h *Handler) findHoldings(ctx context.Context, request *statementRequest, a
 	}
 	held := []heldBalance{{asset: request.asset}}
 	if request.asset == "" {
-		held, err = h.findHeldBalances(ctx, request.account.Key, asOf)
+		held, err = h.findHeldBalances(ctx, request.account.Key, asOf, limitParallelReads(ctx, maxParallelReads))
 	} else {
 		_, held[0].ContractBalance, err = h.findHeldBalance(ctx, request.account.Key, request.asset, asOf)
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stellar/go-stellar-sdk/xdr"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/archive"
@@ -68,12 +70,21 @@ func readExcerpt(t testing.TB, content []byte, sequence chain.Sequence, selectio
 	return excerpt
 }
 
-// listAccounts returns the accounts that transaction names, and the owners of the entries that it changes.
+// listAccounts returns the accounts that transaction names, the owners of the entries that it changes, and the contracts of its events.
 func listAccounts(t testing.TB, transaction *ledgerview.Transaction) (accounts [][32]byte) {
 	requireNoError(t, ledgerview.VisitParticipants(transaction.Envelope, func(account [32]byte) { accounts = append(accounts, account) }))
 	requireNoError(t, transaction.VisitMeta(ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
 		if owner, hasOwner := ledgerview.GetOwner(change.Key); hasOwner {
 			accounts = append(accounts, owner)
+		} else if contractID, isContractData := ledgerview.GetDataContract(change.Key); isContractData {
+			accounts = append(accounts, contractID)
+		}
+		if ledgerview.IsContractBalanceKey(change.Key) {
+			accounts = append(accounts, *ledgerview.GetBalanceHolder(change.Key))
+		}
+	}, VisitEvent: func(_ int, event xdr.ContractEventView) {
+		if contractID, isPresent := event.MustContractId().MustUnwrap(); isPresent {
+			accounts = append(accounts, [32]byte(contractID.MustRaw()))
 		}
 	}}))
 	return accounts

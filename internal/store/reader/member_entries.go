@@ -19,9 +19,6 @@ import (
 
 // This file extracts the entries of a list from ledgers, on the stores that hold these.
 
-// maxMemberReads is the number of ledgers that one ReadMembers reads at once.
-const maxMemberReads = 4
-
 // readEntriesRequest selects entries of List: those with Keys that Ledger changed, or else those of Members that it added.
 type readEntriesRequest struct {
 	Ledger  chain.Sequence
@@ -34,24 +31,25 @@ type readEntriesReply struct{ Versions []EntryVersion }
 
 type entryRequests map[chain.Sequence]*readEntriesRequest
 
-func (e entryRequests) getRequest(list index.List, ledger chain.Sequence) *readEntriesRequest {
+func (e entryRequests) getRequest(ledger chain.Sequence) *readEntriesRequest {
 	if e[ledger] == nil {
-		e[ledger] = &readEntriesRequest{Ledger: ledger, List: list}
+		e[ledger] = &readEntriesRequest{Ledger: ledger}
 	}
 	return e[ledger]
 }
 
 // readEntries returns the versions that requests select, in no particular order.
-func (r *Reader) readEntries(ctx context.Context, requests entryRequests) (versions []EntryVersion, _ error) {
+func (r listReader) readEntries(ctx context.Context, requests entryRequests) (versions []EntryVersion, _ error) {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxMemberReads)
+	group.SetLimit(max(r.parallelCount, 1))
 	for _, sequence := range slices.Sorted(maps.Keys(requests)) {
+		requests[sequence].List = r.list
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return fmt.Errorf("%w: %w", ErrUnavailable, err)
 			}
-			reply, err := readEntriesOperation.route(ctx, r, sequence, requests[sequence])
+			reply, err := readEntriesOperation.route(ctx, r.Reader, sequence, requests[sequence])
 			if err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -56,17 +56,18 @@ func (r *Reader) searchCandidates(ctx context.Context, request membersRequest) (
 }
 
 // ReadMembers is SearchMembers for a list of entries. It returns those that exist after ledger asOf, and evicted ones, in the order
-// of their members. Entries that share a member are on one page, which may therefore exceed limit.
-func (r *Reader) ReadMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) (
+// of their members. Entries that share a member are on one page, which may therefore exceed limit. It reads parallelCount ledgers at once.
+func (r *Reader) ReadMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit, parallelCount int) (
 	versions []EntryVersion, next uint64, err error,
 ) {
-	return r.readMembers(ctx, membersRequest{list, after, chain.Range{First: 1, Last: asOf}, limit})
+	return listReader{r, list, parallelCount}.readMembers(ctx, membersRequest{list, after, chain.Range{First: 1, Last: asOf}, limit})
 }
 
 // CountMembers returns the number of entries of list that a range of ledgers has added and that exist after it. It needs no other ledger.
 func (r *Reader) CountMembers(ctx context.Context, list index.List, within chain.Range) (count int, _ error) {
+	const countingParallelCount = 4
 	for request := (membersRequest{List: list, Within: within, Limit: minSearchedMembers}); ; {
-		versions, next, err := r.readMembers(ctx, request)
+		versions, next, err := listReader{r, list, countingParallelCount}.readMembers(ctx, request)
 		if count += len(versions); next == 0 {
 			return count, err
 		}
@@ -74,13 +75,21 @@ func (r *Reader) CountMembers(ctx context.Context, list index.List, within chain
 	}
 }
 
-func (r *Reader) readMembers(ctx context.Context, request membersRequest) (versions []EntryVersion, next uint64, err error) {
+// listReader reads the entries of one list.
+type listReader struct {
+	*Reader
+	list index.List
+	// parallelCount is the number of ledgers that it reads at once.
+	parallelCount int
+}
+
+func (r listReader) readMembers(ctx context.Context, request membersRequest) (versions []EntryVersion, next uint64, err error) {
 	candidates, next, err := r.searchCandidates(ctx, request)
 	seenKeys, liveCounts := map[string]bool{}, map[uint64]int{}
 	// The last creation nearly always is that of the live entry. Earlier ones are read only while one may be missing.
 	for err == nil && len(candidates) > 0 {
 		var found []EntryVersion
-		found, err = r.readLastCreated(ctx, request.List, candidates, request.Within.Last, seenKeys)
+		found, err = r.readLastCreated(ctx, candidates, request.Within.Last, seenKeys)
 		for _, version := range found {
 			liveCounts[index.GetEntryMember(version.Key)]++
 		}
@@ -103,12 +112,12 @@ func (r *Reader) readMembers(ctx context.Context, request membersRequest) (versi
 
 // readLastCreated returns the live versions of the entries that the last ledger of each candidate created,
 // except those in seenKeys, to which it adds.
-func (r *Reader) readLastCreated(ctx context.Context, list index.List, candidates []index.Candidate, asOf chain.Sequence,
+func (r listReader) readLastCreated(ctx context.Context, candidates []index.Candidate, asOf chain.Sequence,
 	seenKeys map[string]bool,
 ) ([]EntryVersion, error) {
 	requests := entryRequests{}
 	for _, candidate := range candidates {
-		request := requests.getRequest(list, candidate.Ledgers[len(candidate.Ledgers)-1])
+		request := requests.getRequest(candidate.Ledgers[len(candidate.Ledgers)-1])
 		request.Members = append(request.Members, candidate.Member)
 	}
 	created, err := r.readEntries(ctx, requests)
@@ -121,12 +130,12 @@ func (r *Reader) readLastCreated(ctx context.Context, list index.List, candidate
 			seenKeys[string(version.Key)], versions = true, append(versions, version)
 		}
 	}
-	if err := r.updateVersions(ctx, list, versions, asOf); err != nil {
+	if err := r.updateVersions(ctx, versions, asOf); err != nil {
 		return nil, err
 	}
 	for i := range versions {
 		if version := &versions[i]; version.IsEvicted {
-			previous, err := r.findVersion(ctx, list, version.Key, version.Ledger-1)
+			previous, err := r.findVersion(ctx, version.Key, version.Ledger-1)
 			if err != nil {
 				return nil, err
 			}
@@ -137,7 +146,7 @@ func (r *Reader) readLastCreated(ctx context.Context, list index.List, candidate
 }
 
 // updateVersions replaces each of versions by the newest at or below asOf.
-func (r *Reader) updateVersions(ctx context.Context, list index.List, versions []EntryVersion, asOf chain.Sequence) error {
+func (r listReader) updateVersions(ctx context.Context, versions []EntryVersion, asOf chain.Sequence) error {
 	keySets := make([]index.KeySet, len(versions))
 	for i, version := range versions {
 		keySets[i] = index.NewEntrySet(version.Key)
@@ -149,7 +158,7 @@ func (r *Reader) updateVersions(ctx context.Context, list index.List, versions [
 	requests, outdated := entryRequests{}, map[string]*EntryVersion{}
 	for i := range versions {
 		if ledger := newest[keySets[i].Key]; ledger != versions[i].Ledger {
-			request := requests.getRequest(list, max(ledger, versions[i].Ledger))
+			request := requests.getRequest(max(ledger, versions[i].Ledger))
 			request.Keys, outdated[string(versions[i].Key)] = append(request.Keys, versions[i].Key), &versions[i]
 		}
 	}
@@ -164,7 +173,7 @@ func (r *Reader) updateVersions(ctx context.Context, list index.List, versions [
 		}
 	}
 	for _, version := range outdated { // The newest hit was that of another entry with the same index key.
-		if *version, err = r.findVersion(ctx, list, version.Key, asOf); err != nil {
+		if *version, err = r.findVersion(ctx, version.Key, asOf); err != nil {
 			return err
 		}
 	}
@@ -172,11 +181,11 @@ func (r *Reader) updateVersions(ctx context.Context, list index.List, versions [
 }
 
 // findVersion confirms each candidate, so it does not depend on unique index keys. Ledger is 0 if no ledger changed the entry.
-func (r *Reader) findVersion(ctx context.Context, list index.List, ledgerKey []byte, asOf chain.Sequence) (EntryVersion, error) {
+func (r listReader) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (EntryVersion, error) {
 	for sequence, err := range r.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
 		var versions []EntryVersion
 		if err == nil {
-			versions, err = r.readEntries(ctx, entryRequests{sequence: {Ledger: sequence, List: list, Keys: [][]byte{ledgerKey}}})
+			versions, err = r.readEntries(ctx, entryRequests{sequence: {Ledger: sequence, Keys: [][]byte{ledgerKey}}})
 		}
 		if err != nil {
 			return EntryVersion{}, err
