@@ -66,7 +66,9 @@ func (h *Handler) selectHeldBalances(ctx context.Context, versions []entryVersio
 
 // findHeldBalances returns all balances of a contract after ledger asOf, in the order of an account's.
 // It reads parallelCount ledgers at once.
-func (h *Handler) findHeldBalances(ctx context.Context, contractID chain.Hash, asOf chain.Sequence, parallelCount int) ([]heldBalance, error) {
+func (h *Handler) findHeldBalances(ctx context.Context, contractID chain.Hash, asOf chain.Sequence, parallelCount int) (
+	[]heldBalance, error,
+) {
 	list := index.NewContractBalanceList(contractID)
 	var versions []entryVersion
 	for after, isFirst := uint64(0), true; isFirst || after != 0; isFirst = false {
