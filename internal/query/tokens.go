@@ -207,7 +207,7 @@ func (h *Handler) readTokenMovements(ctx context.Context, address movement.Addre
 		return nil, err
 	}
 	for i := range transactions {
-		found, err := movement.ListTokenMovements(&transactions[i], address.Key, networkID)
+		found, err := movement.ListTokenMovements(&transactions[i], &address.Key, networkID)
 		if err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", sequence, err)
 		}

@@ -133,7 +133,7 @@ func (b *rowBuilder) addTransaction(stored *ledgerview.Transaction) error {
 		}
 	}
 	b.addMovements(&row, parsed.Movements)
-	tokenMovements, err := movement.ListTokenMovements(stored, b.networkID)
+	tokenMovements, err := movement.ListTokenMovements(stored, nil, b.networkID)
 	b.addTokenMovements(&row, tokenMovements)
 	return err
 }

@@ -65,7 +65,7 @@ func ExtractContractActivity(scope ContractScope, ledger chain.Sequence, closeTi
 func listOwnTokenMovements(holder movement.Address, stored *ledgerview.Transaction, networkID chain.Hash) (
 	[]movement.TokenMovement, error,
 ) {
-	movements, err := movement.ListTokenMovements(stored, holder.Key, networkID)
+	movements, err := movement.ListTokenMovements(stored, &holder.Key, networkID)
 	return slices.DeleteFunc(movements, func(current movement.TokenMovement) bool {
 		return current.Amount.Sign() == 0 || (current.From.Unmux() != holder && current.To.Unmux() != holder)
 	}), err

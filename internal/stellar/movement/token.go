@@ -27,15 +27,15 @@ type TokenMovement struct {
 	Amount   *big.Int   // in the token's smallest unit
 }
 
-// ListTokenMovements returns the movements of SEP-41 tokens in those events of a transaction that contain key: at least
-// the ones whose token or side has that key. The transaction may have no meta.
-func ListTokenMovements(stored *ledgerview.Transaction, key [32]byte, networkID chain.Hash) (movements []TokenMovement, err error) {
+// ListTokenMovements returns the movements of SEP-41 tokens in the events of a transaction, which may have no meta.
+// Unless key is nil, it skips the events that do not contain it, and so have it neither as their token nor as a side.
+func ListTokenMovements(stored *ledgerview.Transaction, key *[32]byte, networkID chain.Hash) (movements []TokenMovement, err error) {
 	if !stored.IsContractTransaction {
 		return nil, nil
 	}
 	var encoded []xdr.ContractEventView
 	err = stored.VisitMeta(ledgerview.MetaVisitor{VisitEvent: func(_ int, event xdr.ContractEventView) {
-		if bytes.Contains(event.MustRaw(), key[:]) {
+		if key == nil || bytes.Contains(event.MustRaw(), key[:]) {
 			encoded = append(encoded, event)
 		}
 	}})
