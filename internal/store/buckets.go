@@ -188,17 +188,9 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 	defer s.credits.takePriorityCredit()()
 	fetch, rival := s.newBucketFetch(request), s.findRival(request, hash)
 	return s.useBucket(response, request, hash, fetch, rival, func(bucket *bucketlist.ServedBucket) error {
-		keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A busy store may take longer than the client's stall timeout.
 		// The chunks that have waited for a bucket all ask for its offers at once, and share one reply.
-		shared, err, _ := s.answers.Do(string(hash[:])+string(query), func() (any, error) { return s.encodeAnswer(bucket, query) })
-		if keepAlive.Stop(); err != nil {
-			return err
-		}
-		reply := shared.([]byte)
-		response.Header().Set("Content-Length", strconv.Itoa(len(reply)))
-		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
-		_, err = transport.CopyBulk(output, struct{ io.Reader }{bytes.NewReader(reply)}) // in pieces, each of which extends the deadline
-		return output.finish(err)
+		encode := func() ([]byte, error) { return s.encodeAnswer(bucket, query) }
+		return s.sendSharedReply(response, request, string(hash[:])+string(query), encode)
 	})
 }
 

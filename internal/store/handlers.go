@@ -38,6 +38,7 @@ func (s *server) newHandler() http.Handler {
 		"PUT " + storeclient.ObjectsPath + "/{id}":                                           s.admitUpload(s.handleObjectUpload),
 		"GET " + storeclient.ObjectsPath + "/{id}":                                           s.handleObject,
 		"GET " + storeclient.ObjectsPath + "/{id}/" + storeclient.OffsetParameter:            s.handleObjectOffset,
+		"POST " + storeclient.MergedQueryPath:                                                s.handleMergedQuery,
 		"GET " + storeclient.BucketsPath + "/{hash}":                                         s.handleBucket,
 		"GET " + storeclient.MetaPath + "/{first}/{last}":                                    s.handleStitchedMeta,
 		"POST " + storeclient.BucketsPath + "/{hash}":                                        s.handleBucketQuery,

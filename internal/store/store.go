@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -98,24 +99,26 @@ type server struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	directory    *nodestate.Directory
-	initial      nodestate.Snapshot // of directory at the start
-	member       GroupMember
-	digests      *statefile.DigestLog
-	reader       *reader.Reader
-	client       *storeclient.Client
-	bucketCache  *bucketcache.Cache
-	mirrors      mirrorSource
-	credits      creditPool
-	cores        *coreslot.Pool
-	lookupCores  *coreslot.Pool
-	objectTasks  objectTaskTable
-	answers      singleflight.Group // by bucket and query
-	problems     problemList
-	problemCount atomic.Uint64
-	replicaCount atomic.Int32 // 0 until the first settings
-	copies       *copyQueue
-	mergeProver  atomic.Pointer[mergeProver] // set before segments
+	directory   *nodestate.Directory
+	initial     nodestate.Snapshot // of directory at the start
+	member      GroupMember
+	digests     *statefile.DigestLog
+	reader      *reader.Reader
+	client      *storeclient.Client
+	bucketCache *bucketcache.Cache
+	mirrors     mirrorSource
+	credits     creditPool
+	cores       *coreslot.Pool
+	lookupCores *coreslot.Pool
+	objectTasks objectTaskTable
+	answers     singleflight.Group // by bucket and query
+
+	mergedReplies *lru.Cache[string, []byte]
+	problems      problemList
+	problemCount  atomic.Uint64
+	replicaCount  atomic.Int32 // 0 until the first settings
+	copies        *copyQueue
+	mergeProver   atomic.Pointer[mergeProver] // set before segments
 	// metaMemory is not the budget of peers, since a request for stitched meta reads from them.
 	metaMemory *admission.Budget
 	// relayedSources holds the clonesource.Source of each URL that a worker has asked for.
@@ -235,6 +238,7 @@ func openServer(ctx context.Context, options Options, directory *nodestate.Direc
 		return nil, err
 	}
 	s.member = s.newMember()
+	s.mergedReplies, _ = lru.New[string, []byte](mergedReplyCount) // fails only for a size below 1
 	s.bucketCache = bucketcache.New(bucketcache.Options{
 		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options),
 		Context: ctx, Cores: s.cores, StreamCount: coreCount, ReportDamage: s.reportDiskError,

@@ -158,7 +158,7 @@ func (d *deepSource) OpenScanned(position bucketlist.Position, hash chain.Hash) 
 }
 
 // OpenParts implements bucketlist.DeepSource.
-func (d *deepSource) OpenParts(checkpoint chain.Sequence) (bucketlist.RemoteParts, error) {
+func (d *deepSource) OpenParts(checkpoint chain.Sequence) (bucketlist.StateParts, error) {
 	l := d.getLease()
 	listed, err := d.resolver.ListParts(l.ctx, checkpoint)
 	if err != nil {

@@ -2,6 +2,8 @@ package worker
 
 import (
 	"context"
+	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +11,8 @@ import (
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/deeplevels"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/storeclient"
 )
 
@@ -28,7 +32,7 @@ type stagedPart struct {
 	inputs atomic.Pointer[stagedParts]
 }
 
-// stagedParts implements bucketlist.RemoteParts. It is in the order of bucketlist.ListDeepParts.
+// stagedParts implements bucketlist.StateParts. It is in the order of bucketlist.ListDeepParts.
 type stagedParts []*stagedPart
 
 // startParts has the stores load listed, and last the parts for which others can answer.
@@ -126,4 +130,59 @@ func (p stagedParts) appendBuckets(buckets remoteParts) remoteParts {
 // Query implements bucketlist.RemoteParts.
 func (p stagedParts) Query(query []byte, isMiss bool) ([][]byte, error) {
 	return p.appendBuckets(nil).Query(query, isMiss)
+}
+
+// QueryTypes implements bucketlist.StateParts.
+func (p stagedParts) QueryTypes(query []byte) ([][]byte, error) {
+	if len(p) == 0 {
+		return nil, nil
+	}
+	l, firstLevel := p[0].source.getLease(), p[0].source.firstLevel
+	l.storeWaitCount.Add(1)
+	defer l.storeWaitCount.Add(-1)
+	index := slices.IndexFunc(p, func(part *stagedPart) bool { return part.Level >= firstLevel })
+	if index < 0 || !l.sharesDeepSnaps(firstLevel) {
+		return p.Query(query, false)
+	}
+	var newer, older [][]byte
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		newer, err = p[:index].Query(query, false)
+		return err
+	})
+	group.Go(func() (err error) {
+		older, err = p[index:].appendBuckets(nil).queryMerged(l, query)
+		return err
+	})
+	err := group.Wait()
+	return append(newer, older...), err
+}
+
+// sharesDeepSnaps reports whether several chunks of the length of l start between two snaps of level.
+// A merge for a single chunk would only move its work to a store.
+func (l *lease) sharesDeepSnaps(level int) bool {
+	const minChunkCount = 2
+	start := l.Range.First.Checkpoint()
+	change := bucketlist.GetNextDeepChange(start, level+1)
+	interval := bucketlist.GetNextDeepChange(change, level+1) - change
+	return !l.Kind.IsOpenEnded() && chain.Sequence(l.last.Load()) < start+interval/minChunkCount
+}
+
+// queryMerged is Query for the oldest buckets of a state, which have answered before. If it can, it returns one merged answer.
+func (p remoteParts) queryMerged(l *lease, query []byte) ([][]byte, error) {
+	if len(p) < 2 {
+		return p.Query(query, false)
+	}
+	loaded := make([]storeclient.LoadedBucket, len(p))
+	for index, part := range p {
+		loaded[index] = storeclient.LoadedBucket{Hash: part.id.Hash, Address: *part.lastAddress.Load()}
+	}
+	answer, err := l.worker.storeClient.QueryMerged(l.ctx, loaded, query)
+	if err != nil {
+		slog.Debug("a store did not merge the answers of the oldest buckets", "error", err)
+		l.countLookupRetry(true)
+		return p.Query(query, false)
+	}
+	l.worker.metrics.recordAnswer(len(query), answer.ReplyBytes)
+	return [][]byte{answer.Records}, nil
 }

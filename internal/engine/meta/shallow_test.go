@@ -79,7 +79,7 @@ func (l deepList) GetLevels(checkpoint chain.Sequence) (*deeplevels.Levels, erro
 	return l.resolver.GetLevels(l.archive.t.Context(), checkpoint)
 }
 
-func (l deepList) OpenParts(checkpoint chain.Sequence) (bucketlist.RemoteParts, error) {
+func (l deepList) OpenParts(checkpoint chain.Sequence) (bucketlist.StateParts, error) {
 	listed, err := l.resolver.ListParts(l.archive.t.Context(), checkpoint)
 	parts := servedParts{archive: l.archive}
 	for _, part := range listed {
@@ -113,6 +113,8 @@ type servedParts struct {
 	archive *deepArchive
 	hashes  []chain.Hash
 }
+
+func (p servedParts) QueryTypes(query []byte) ([][]byte, error) { return p.Query(query, false) }
 
 func (p servedParts) Query(query []byte, isMiss bool) (answers [][]byte, _ error) {
 	if isMiss {

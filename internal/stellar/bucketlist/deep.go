@@ -21,7 +21,7 @@ type DeepSource interface {
 	// GetLevels returns what the archive publishes for the deep levels at a checkpoint.
 	GetLevels(checkpoint chain.Sequence) (*[LevelCount]Level, error)
 	// OpenParts returns the buckets of ListDeepParts.
-	OpenParts(checkpoint chain.Sequence) (RemoteParts, error)
+	OpenParts(checkpoint chain.Sequence) (StateParts, error)
 	// OpenBucket returns a deep bucket that is new at checkpoint. It must not block.
 	OpenBucket(checkpoint chain.Sequence, hash chain.Hash, hasShadows bool) chain.RemoteBucket
 	// GetProtocolVersion returns the protocol in the header of a ledger.

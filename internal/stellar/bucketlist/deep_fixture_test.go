@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -187,7 +189,7 @@ func (s *fakeDeepSource) loadServed(hash chain.Hash) (*ServedBucket, error) {
 	return served, err
 }
 
-func (s *fakeDeepSource) OpenParts(checkpoint chain.Sequence) (RemoteParts, error) {
+func (s *fakeDeepSource) OpenParts(checkpoint chain.Sequence) (StateParts, error) {
 	parts := &fakeParts{source: s}
 	positions := ListDeepParts(checkpoint, s.firstLevel)
 	// In turn, no snap, the deep snaps and their inputs too are replaced by their inputs.
@@ -241,6 +243,21 @@ func (p *fakeParts) Query(query []byte, isMiss bool) (answers [][]byte, _ error)
 		answers = append(answers, answer.Bytes())
 	}
 	return answers, p.source.queryErr
+}
+
+// QueryTypes merges the older half of the answers, as a store does.
+func (p *fakeParts) QueryTypes(query []byte) ([][]byte, error) {
+	answers, err := p.Query(query, false)
+	if err != nil {
+		return nil, err
+	}
+	var older []io.Reader
+	for _, answer := range slices.Backward(answers[len(answers)/2:]) {
+		older = append(older, bytes.NewReader(answer))
+	}
+	var merged bytes.Buffer
+	err = MergeLastLevelStreams(&merged, older)
+	return append(answers[:len(answers)/2], merged.Bytes()), err
 }
 
 // fakeRemoteBucket has the methods that need no store.

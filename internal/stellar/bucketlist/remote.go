@@ -19,6 +19,13 @@ type RemoteParts interface {
 	Query(query []byte, isMiss bool) (answers [][]byte, err error)
 }
 
+// StateParts is the RemoteParts of a whole state.
+type StateParts interface {
+	RemoteParts
+	// QueryTypes is Query for all records of some entry types. Its last answer may be the live records of several of the oldest buckets.
+	QueryTypes(query []byte) (answers [][]byte, err error)
+}
+
 // residentTypes is the entry types that a shallow list fetches whole for execution. Any transaction
 // that trades may read any offer or pool, and both are a small part of the state.
 const residentTypes = 1<<xdr.LedgerEntryTypeOffer | 1<<xdr.LedgerEntryTypeLiquidityPool
@@ -54,7 +61,7 @@ func openRemoteState(directory *Directory, checkpoint chain.Sequence, options *D
 	if options.SkipsResidents {
 		return remote, nil
 	}
-	answers, err := parts.Query(encodeQuery(residentTypes, nil), false)
+	answers, err := parts.QueryTypes(encodeQuery(residentTypes, nil))
 	if err != nil {
 		return nil, wrapDeepError(err)
 	}

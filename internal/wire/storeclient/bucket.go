@@ -3,16 +3,11 @@ package storeclient
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"strconv"
-	"sync"
-	"time"
-
-	"github.com/minio/minlz"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -42,8 +37,7 @@ const (
 	CheckpointParameter = "checkpoint"
 
 	// MaxQueryBytes bounds the body of a POST.
-	MaxQueryBytes     = 256 << 20
-	answerHeaderBytes = len(chain.Hash{}) + 8 + 8
+	MaxQueryBytes = 256 << 20
 )
 
 // BucketScope is how far a store looks for a bucket.
@@ -165,53 +159,13 @@ func (c *Client) FetchSegmentBucket(ctx context.Context, address string, hash ch
 	return c.fetch(ctx, address, path, func(transfer *download) error { return consume(transfer) })
 }
 
-// AppendAnswerHeader appends what precedes the answer to a query.
-func AppendAnswerHeader(destination []byte, hash chain.Hash, bucketBytes int64, queueTime time.Duration) []byte {
-	destination = binary.LittleEndian.AppendUint64(append(destination, hash[:]...), uint64(bucketBytes))
-	return binary.LittleEndian.AppendUint64(destination, uint64(queueTime))
-}
-
-// BucketAnswer is the reply to a query.
-type BucketAnswer struct {
-	Records []byte
-	// BucketBytes is the size of the whole bucket, and ReplyBytes that of the compressed reply.
-	BucketBytes, ReplyBytes int64
-	// QueueTime is how long the query waited for a core of the store.
-	QueueTime time.Duration
-}
-
-var answerDecoderPool = sync.Pool{New: func() any { return minlz.NewReader(nil) }}
-
-// QueryBucket returns the answer of a bucket to query, once the store has loaded it. An empty query only loads it.
-// ErrNotFound means that it has no good copy; ErrDiskFull and ErrMirrorsUnavailable apply only to this store. No error stands for an empty answer.
-func (c *Client) QueryBucket(ctx context.Context, route BucketRoute, hash chain.Hash, query []byte) (BucketAnswer, error) {
-	compressed, err := c.post(ctx, route, fmt.Sprintf("%s/%s", BucketsPath, hash), query)
-	if err != nil {
-		return BucketAnswer{}, err
-	}
-	decoder := answerDecoderPool.Get().(*minlz.Reader)
-	defer answerDecoderPool.Put(decoder)
-	defer decoder.Reset(nil)
-	decoder.Reset(bytes.NewReader(compressed))
-	const typicalRatio = 3
-	buffer := bytes.NewBuffer(make([]byte, 0, typicalRatio*len(compressed)+bytes.MinRead))
-	if _, err := buffer.ReadFrom(decoder); err != nil {
-		return BucketAnswer{}, fmt.Errorf("decompress the reply of store %s: %w", route.Address, err)
-	}
-	reply := buffer.Bytes()
-	if len(reply) < answerHeaderBytes || chain.Hash(reply) != hash {
-		return BucketAnswer{}, fmt.Errorf("the reply of store %s, of %d bytes, is not from bucket %s", route.Address, len(reply), hash)
-	}
-	numbers := reply[len(hash):]
-	return BucketAnswer{
-		Records: reply[answerHeaderBytes:], BucketBytes: int64(binary.LittleEndian.Uint64(numbers)), ReplyBytes: int64(len(compressed)),
-		QueueTime: time.Duration(binary.LittleEndian.Uint64(numbers[8:])),
-	}, nil
-}
-
 // post returns the whole reply to an idempotent POST.
 func (c *Client) post(ctx context.Context, route BucketRoute, path string, body []byte) ([]byte, error) {
-	target := "https://" + route.Address + path + "?" + route.encodeParameters()
+	return c.postWithParameters(ctx, route.Address, path, route.encodeParameters(), body)
+}
+
+func (c *Client) postWithParameters(ctx context.Context, address, path, parameters string, body []byte) ([]byte, error) {
+	target := "https://" + address + path + "?" + parameters
 	transfer := &download{ctx: ctx, client: c, url: target, isPost: true, requestBody: body}
 	defer transfer.close()
 	var reply bytes.Buffer
@@ -221,7 +175,7 @@ func (c *Client) post(ctx context.Context, route BucketRoute, path string, body 
 		_, err = reply.ReadFrom(transfer)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("post to %s on store %s: %w", path, route.Address, err)
+		return nil, fmt.Errorf("post to %s on store %s: %w", path, address, err)
 	}
 	return reply.Bytes(), nil
 }

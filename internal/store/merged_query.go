@@ -1,0 +1,102 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
+)
+
+const (
+	// mergedReplyCount is the number of replies to merged queries that a store keeps. One has a state's offers and pools, compressed.
+	mergedReplyCount = 4
+	// maxMergedPartCount exceeds the buckets of a state whose snaps of levels 8 and 9 are all replaced by their inputs.
+	maxMergedPartCount = 256
+	// maxMergedQueryBytes is the size of a query of whole entry types.
+	maxMergedQueryBytes = 8
+)
+
+// handleMergedQuery answers storeclient.Client.QueryMerged. Neighboring chunks share their older
+// buckets, so each of those sends its offers once for all of them. See journal/first-loads.md.
+func (s *server) handleMergedQuery(response http.ResponseWriter, request *http.Request) error {
+	hashes, addresses := request.URL.Query()[storeclient.PartParameter], request.URL.Query()[storeclient.PeerParameter]
+	parts, err := parseParts(hashes, addresses)
+	if err != nil {
+		return fmt.Errorf("%w: %w", storeclient.ErrNotFound, err)
+	}
+	query, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxMergedQueryBytes))
+	if err != nil {
+		return err
+	}
+	key := strings.Join(hashes, "") + " " + string(query)
+	return s.sendSharedReply(response, request, key, func() (reply []byte, err error) {
+		reply, isCached := s.mergedReplies.Get(key)
+		if isCached {
+			return reply, nil
+		}
+		if reply, err = s.mergeAnswers(parts, query); err == nil {
+			s.mergedReplies.Add(key, reply)
+		}
+		return reply, err
+	})
+}
+
+func parseParts(hashes, addresses []string) (parts []storeclient.LoadedBucket, _ error) {
+	if len(hashes) != len(addresses) || len(hashes) == 0 || len(hashes) > maxMergedPartCount {
+		return nil, fmt.Errorf("the request has %d parts and %d peers, expected 1 to %d of both", len(hashes), len(addresses), maxMergedPartCount)
+	}
+	for index, text := range hashes {
+		hash, err := chain.ParseHash(text)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, storeclient.LoadedBucket{Hash: hash, Address: addresses[index]})
+	}
+	return parts, nil
+}
+
+// mergeAnswers returns the compressed reply with the merge of the answers of parts, which are newest first.
+func (s *server) mergeAnswers(parts []storeclient.LoadedBucket, query []byte) ([]byte, error) {
+	answers := make([]io.Reader, len(parts))
+	requests, ctx := errgroup.WithContext(s.ctx)
+	for index, part := range parts {
+		requests.Go(func() (err error) {
+			answers[len(parts)-1-index], err = s.client.OpenAnswer(ctx, part, query)
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return nil, err
+	}
+	var encoded bytes.Buffer
+	err := segment.EncodeWrites(&encoded, func(reply io.Writer) error {
+		if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, parts[0].Hash, 0, 0)); err != nil {
+			return err
+		}
+		return s.runScheduled(priorityTransfer, reply, func(output io.Writer) error { return bucketlist.MergeLastLevelStreams(output, answers) })
+	})
+	return encoded.Bytes(), err
+}
+
+// sendSharedReply sends the result of encode, which concurrent requests with the same key share.
+func (s *server) sendSharedReply(response http.ResponseWriter, request *http.Request, key string, encode func() ([]byte, error)) error {
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A busy store may exceed the client's stall timeout.
+	shared, err, _ := s.answers.Do(key, func() (any, error) { return encode() })
+	if keepAlive.Stop(); err != nil {
+		return err
+	}
+	reply := shared.([]byte)
+	response.Header().Set("Content-Length", fmt.Sprint(len(reply)))
+	output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
+	_, err = transport.CopyBulk(output, struct{ io.Reader }{bytes.NewReader(reply)}) // in pieces, each of which extends the deadline
+	return output.finish(err)
+}
