@@ -27,6 +27,10 @@ func (p peerBucket) GetLoadedBytes(ctx context.Context) (int64, error) {
 	return p.client.FetchBucketProgress(ctx, p.route.Address, p.hash)
 }
 
+func (p peerBucket) GetLoadRate(ctx context.Context) (int64, error) {
+	return p.client.FetchLoadRate(ctx, p.route.Address, p.hash)
+}
+
 // findRival returns the bucket at the peer that request names, or nil if request allows no race.
 func (s *server) findRival(request *http.Request, hash chain.Hash) bucketcache.Rival {
 	parameters := request.URL.Query()

@@ -146,6 +146,9 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 	case storeclient.ScopeProgress:
 		_, _ = fmt.Fprint(response, s.bucketCache.GetLoadedBytes(hash)) // likewise
 		return nil
+	case storeclient.ScopeLoadRate:
+		_, _ = fmt.Fprint(response, s.bucketCache.GetLoadRate()) // likewise
+		return nil
 	}
 	isCached := s.bucketCache.Contains(hash)
 	if scope != storeclient.ScopeCache && !isCached && s.shouldSearchSegments() {

@@ -106,6 +106,7 @@ type Cache struct {
 	mutex     sync.Mutex
 	entries   map[chain.Hash]*entry
 	sizeBytes int64 // of the complete entries
+	downloads loadAverage
 	// lostRaceTimes holds when a rival has loaded each bucket. For useTimeout, callers that can ask the rival start no load.
 	lostRaceTimes map[chain.Hash]time.Time
 }
@@ -288,6 +289,9 @@ func (c *Cache) loadBucket(added *entry, hash chain.Hash, fetch bucketlist.Fetch
 			startTime, admitted := time.Now(), &admittedReader{cache: c, entry: added, task: c.options.Cores.NewTask(), content: content, abort: abort}
 			defer admitted.task.Release()
 			err := consume(admitted)
+			if isMerge := added.isUninterruptible.Load(); err == nil && !isMerge {
+				c.recordDownload(admitted.sizeBytes, time.Since(startTime))
+			}
 			slog.Debug("bucket received", "hash", hash, "bytes", admitted.sizeBytes, "duration", time.Since(startTime), "error", err)
 			return err
 		})

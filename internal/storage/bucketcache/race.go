@@ -14,8 +14,8 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// A load that this machine makes slow is raced by another store. One that its source makes slow is not, since a
-// second download would only take bandwidth from the first. See journal/served-buckets.md.
+// A load that this machine makes slow is raced by another store, and so is one whose link is much slower than that store's.
+// One that the mirrors make slow is not, since a second download would only take bandwidth from the first. See journal/served-buckets.md.
 const (
 	// raceInterval is the time over which the rate of a load is measured.
 	raceInterval = 2 * time.Second
@@ -23,6 +23,8 @@ const (
 	minLoadBytesPerSecond = 100 << 20
 	// minRivalSpeedup is how much faster a rival must be to continue.
 	minRivalSpeedup = 2
+	// minLinkSpeedup is how much faster the earlier loads of a rival must have been to show that this store's link is slow.
+	minLinkSpeedup = 2 * minRivalSpeedup
 )
 
 // ErrRivalLoaded tells a caller of UseOrRace to ask the rival, which has loaded the bucket before this cache.
@@ -34,6 +36,25 @@ type Rival interface {
 	Load(ctx context.Context, isBackground bool) error
 	// GetLoadedBytes calls Cache.GetLoadedBytes there.
 	GetLoadedBytes(ctx context.Context) (int64, error)
+	// GetLoadRate calls Cache.GetLoadRate there.
+	GetLoadRate(ctx context.Context) (bytesPerSecond int64, _ error)
+}
+
+// loadAverage is the smoothed size and time of the recent downloads. Their ratio weighs a download by its size.
+type loadAverage struct{ sizeBytes, seconds float64 }
+
+func (c *Cache) recordDownload(sizeBytes int64, duration time.Duration) {
+	const keptShare = 0.75
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.downloads = loadAverage{keptShare*c.downloads.sizeBytes + float64(sizeBytes), keptShare*c.downloads.seconds + duration.Seconds()}
+}
+
+// GetLoadRate returns the bytes of content that a recent download delivered in a second, or 0 before the first.
+func (c *Cache) GetLoadRate() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return int64(c.downloads.sizeBytes / max(c.downloads.seconds, time.Millisecond.Seconds()))
 }
 
 type entryKey struct{}
@@ -122,9 +143,12 @@ func (e *entry) watchLoad(rival Rival) bool {
 		if !wait.Sleep(e.ctx, interval) {
 			return false
 		}
-		isSlow := float64(e.loadedBytes.Load()-startBytes) < minLoadBytesPerSecond*interval.Seconds()
+		bytesPerSecond := float64(e.loadedBytes.Load()-startBytes) / interval.Seconds()
+		if bytesPerSecond >= minLoadBytesPerSecond || e.waiterCount.Load() == 0 {
+			continue
+		}
 		isLocallyBound := time.Duration(e.localTime.Load()-startLocalTime) > interval/2
-		if !isSlow || !isLocallyBound || e.waiterCount.Load() == 0 {
+		if !isLocallyBound && !e.hasSlowerLink(rival, bytesPerSecond) {
 			continue
 		}
 		if e.runRace(rival) {
@@ -132,6 +156,16 @@ func (e *entry) watchLoad(rival Rival) bool {
 		}
 		interval *= 2
 	}
+}
+
+// hasSlowerLink reports whether rival has downloaded much faster than the load of e, which advances at bytesPerSecond.
+// A load without progress says nothing about the link.
+func (e *entry) hasSlowerLink(rival Rival, bytesPerSecond float64) bool {
+	if bytesPerSecond == 0 {
+		return false
+	}
+	rivalRate, err := rival.GetLoadRate(e.ctx)
+	return err == nil && float64(rivalRate) > minLinkSpeedup*bytesPerSecond
 }
 
 // runRace has rival load the bucket for as long as that is much faster or neither has begun, and reports whether it has finished.

@@ -55,6 +55,22 @@ func (r cacheRival) GetLoadedBytes(context.Context) (int64, error) {
 	return r.Cache.GetLoadedBytes(r.hash), nil
 }
 
+func (r cacheRival) GetLoadRate(context.Context) (int64, error) { return r.Cache.GetLoadRate(), nil }
+
+func TestLoadOverASlowLinkIsRacedOnlyByAStoreThatHasLoadedFaster(t *testing.T) {
+	for earlierDelay, expectedError := range map[time.Duration]error{50 * time.Millisecond: bucketcache.ErrRivalLoaded, time.Second: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			local, other := newFixture(t, 1<<20), newFixture(t, 1<<20)
+			hash, rival := local.addBucket(), cacheRival{other, other.addBucket(), 0}
+			other.requireResult(other.addBucket(), other.newSlowFetch(earlierDelay, 0), nil)
+			err := local.UseOrRace(t.Context(), hash, local.newSlowFetch(time.Second, 0), rival, func(*bucketlist.ServedBucket) error { return nil })
+			if !errors.Is(err, expectedError) {
+				t.Fatalf("with an earlier delay of %v at the rival: expected error %v, actual %v", earlierDelay, expectedError, err)
+			}
+		})
+	}
+}
+
 func TestSlowLoadIsRacedOnlyIfAnotherMachineHelps(t *testing.T) {
 	for name, test := range map[string]struct {
 		sourceDelay, localDelay, rivalDelay time.Duration

@@ -55,6 +55,8 @@ const (
 	ScopeStatus BucketScope = "status"
 	// ScopeProgress gives the number of bytes that the store has loaded of it.
 	ScopeProgress BucketScope = "progress"
+	// ScopeLoadRate gives the bytes a second at which the store expects to load it.
+	ScopeLoadRate BucketScope = "rate"
 )
 
 // BucketStatus is how soon a store can supply a bucket without the mirrors.
@@ -81,7 +83,16 @@ func (c *Client) ProbeBucket(ctx context.Context, address string, hash chain.Has
 
 // FetchBucketProgress returns how many bytes of a bucket the store at address has loaded.
 func (c *Client) FetchBucketProgress(ctx context.Context, address string, hash chain.Hash) (int64, error) {
-	text, err := c.fetchText(ctx, address, fmt.Sprintf("%s/%s?%s=%s", BucketsPath, hash, ScopeParameter, ScopeProgress))
+	return c.fetchBucketNumber(ctx, address, hash, ScopeProgress)
+}
+
+// FetchLoadRate returns the bytes a second at which the store at address expects to load a bucket, or 0 if it has loaded none.
+func (c *Client) FetchLoadRate(ctx context.Context, address string, hash chain.Hash) (int64, error) {
+	return c.fetchBucketNumber(ctx, address, hash, ScopeLoadRate)
+}
+
+func (c *Client) fetchBucketNumber(ctx context.Context, address string, hash chain.Hash, scope BucketScope) (int64, error) {
+	text, err := c.fetchText(ctx, address, fmt.Sprintf("%s/%s?%s=%s", BucketsPath, hash, ScopeParameter, scope))
 	if err != nil {
 		return 0, err
 	}
