@@ -69,3 +69,25 @@ The manual listed that as unprovable, which was wrong: the TTL before the change
 
 The rules follow from stellar-core's `processOpLedgerEntryChanges`. Keys are hashed only in a list that has a mark or an expired TTL. The value of a TTL that is marked and then extended
 in the same operation stays unproven, like every value between two changes.
+
+## One pass, and summaries
+
+The check was 48% of the proof. It walked the canonical meta three times, for the transactions, their changes and the final entries, and the SDK decoded every envelope and result:
+8.5 µs for a contract call, mostly its footprint and arguments, which no movement reads.
+
+| Option | Result |
+|---|---|
+| Derive movements from views | A second implementation, so the check would no longer be the code that serves the data |
+| Decode only the fields that the same code reads, into reused memory (chosen) | Sources, fees and operation types come from the cursor. The SDK decodes the bodies and results that move something |
+
+Only an envelope and a result that the cursor measures itself take that path. A test requires that the SDK decodes every such value, also after each word is replaced, so the readers still accept
+whatever the check does. Any other form, and any transaction that changes an authorization, is decoded whole. Both are covered by the header's hashes, so a source gains no freedom.
+Another test compares the movements, the changes and every field that the check reads with those of the whole decoding, on all recorded ledgers and a generated chain.
+
+The cursor now also measures contract calls, fee-bump results and keys, which the codec and the index use too. `ParseAsset` tried each event's asset as a pool's address first, and the SDK recorded a stack trace for that failure: 0.8 µs a transaction.
+
+`BenchmarkProveChain` on the contract ledgers of `mainnet.json` cut to 2M transactions, with the lake and the merges, took 38.1 core-µs a transaction before and 31.5 after, side by side, once. The changes were not timed apart.
+In profiles of two whole syncs, the proof went from 35 to 22 µs. With 7 for the lake, 4 for merges and about 21 for the writer, that is a projected 55, so **the goal of 45 is still missed.**
+
+Of the proof, lookups are now a fifth, the check 38% and parsing 15%. Not built, with projected gains: validating a lake's object with the cursor instead of the SDK (1 µs, for a second grammar
+on untrusted input), a cache of entries across ledgers (1 µs, since the costly keys are new ones), and a list instead of a map for the differences (0.5 µs, but quadratic in a transaction's trades).

@@ -53,6 +53,7 @@ An uncached excerpt of one account takes 46 to 59 µs on these segments, of whic
 
 A `proven_meta` transaction takes about 34 µs to prove, by its share of a profile, and a projected 65 to 70 with its download, its merges and the writer. **The goal of 45 is missed.**
 The check of effects is half of the proof, and the SDK's decoding half of that. Lookups are a fifth, probably because the entries of one contract share a prefix and are bisected by their parsed keys.
+[Summaries](meta-effects.md#one-pass-and-summaries) later took it to a projected 55.
 
 ## What did not help, or was not built
 
@@ -65,6 +66,7 @@ The check of effects is half of the proof, and the SDK's decoding half of that. 
 | A test for one loaded page before the loop of a load | 48 against 50 µs an excerpt, within the noise |
 | Change lists and parsed envelopes in the trace | Not built. The index and the codec still walk the meta once each. Measuring its entries was 1.5% of a sync, and the first touch of the meta would remain |
 | Traces from the prover | Not built. Its buckets need patches, so only the hashing would go: a projected 1 µs |
+| A profile-guided build, from the workers and the store of a sync of `mainnet.json` | 115.4 core-s against 114.1 on `public.json`, side by side, where the release took 102.5. The first build took 4.7 core-minutes. This is the third such result |
 | Go's `simd` experiment | Not tried. It needs `GOEXPERIMENT`, so a plain build would gain nothing, and it has no IFMA |
 | Wider windows for the signatures' multiplication | Counted, not built: 7% fewer additions, or 0.4% of a sync, for our own copy of the library's algorithm |
 
