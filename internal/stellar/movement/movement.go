@@ -124,6 +124,9 @@ func (p *Parser) Parse(stored *ledgerview.Transaction) (*Transaction, error) {
 
 func (p *Parser) resetTransaction() {
 	t := &p.transaction
+	// An element beyond the next length would keep its whole meta in memory.
+	clear(t.Changes)
+	clear(t.contractEvents)
 	*t = Transaction{networkID: t.networkID, Movements: t.Movements[:0], Changes: t.Changes[:0], contractEvents: t.contractEvents[:0]}
 }
 

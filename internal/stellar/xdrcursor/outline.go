@@ -23,6 +23,7 @@ type EnvelopeOutline struct {
 
 // Parse replaces o, and reports whether envelope has a frequent form. The SDK decodes every such envelope. Otherwise o is invalid.
 func (o *EnvelopeOutline) Parse(envelope []byte) (isOutlined bool) {
+	clear(o.Operations) // An element beyond the next length would keep its whole ledger in memory.
 	*o = EnvelopeOutline{Operations: o.Operations[:0]}
 	w, offset := words(envelope), 0
 	if w.skipEnvelope(0) != len(w) || len(w) >= unmeasured {
@@ -67,6 +68,7 @@ func (o *ResultOutline) Parse(result []byte) (isOutlined bool) {
 	if isFeeBumpCode(code) {
 		offset = innerResultOffset
 	}
+	clear(o.Operations)
 	*o = ResultOutline{
 		FeeCharged: w.getInt64(0), Operations: o.Operations[:0],
 		IsSuccessful: code == xdr.TransactionResultCodeTxSuccess || code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess,
