@@ -47,6 +47,7 @@ func (s *server) newHandler() http.Handler {
 		"POST " + storeclient.ObjectsPath + "/{id}":                                          s.handleObjectProduction,
 		"POST " + storeclient.ObjectsPath + "/{id}" + storeclient.RaceSuffix:                 s.handleObjectRace,
 		"GET " + storeclient.ObjectsPath + "/{id}" + storeclient.ProgressSuffix:              s.handleObjectProgress,
+		"POST " + storeclient.ObjectsPath + "/{id}" + storeclient.ReleaseSuffix:              s.handleObjectRelease,
 		"GET " + storeclient.StatesPath + "/{checkpoint}":                                    s.handleState,
 	} {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {

@@ -35,6 +35,15 @@ func (s *server) handleObjectRace(response http.ResponseWriter, request *http.Re
 	return s.serveObjectProduction(response, request, false)
 }
 
+// handleObjectRelease answers storeclient.Client.ReleaseObject.
+func (s *server) handleObjectRelease(_ http.ResponseWriter, request *http.Request) error {
+	id, err := segment.ParseObjectID(request.PathValue("id"))
+	if err == nil {
+		s.objectTasks.releaseCopies(id)
+	}
+	return err
+}
+
 func (s *server) serveObjectProduction(response http.ResponseWriter, request *http.Request, isRequired bool) error {
 	id, segments, err := s.beginObjectRequest(request)
 	if err != nil {

@@ -174,7 +174,7 @@ func TestUnreadCopyDoesNotDelayTheEncoding(t *testing.T) {
 	})
 }
 
-func TestOnlyTheCopyOfARaceEndsWithItsRequest(t *testing.T) {
+func TestCopyEndsWithItsRequestOnlyInARaceOrAfterARelease(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newObjectFixture(t, objectRandomBytes)
 		waitForLoad := f.startLoad()
@@ -186,6 +186,10 @@ func TestOnlyTheCopyOfARaceEndsWithItsRequest(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		abandonCopy(f.client.RaceObject)
+		f.requireNoFiles(f.second, "objects")
+		abandonCopy(f.client.ProduceObject)
+		requireNoError(t, f.client.ReleaseObject(t.Context(), f.second.Address, f.id.String()))
+		time.Sleep(time.Second)
 		f.requireNoFiles(f.second, "objects")
 		abandonCopy(f.client.ProduceObject)
 		f.sendEnd(false)

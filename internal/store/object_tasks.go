@@ -70,6 +70,20 @@ func (s *server) joinObjectTask(
 	}
 }
 
+// releaseCopies makes the copies of object id no longer required.
+func (t *objectTaskTable) releaseCopies(id segment.ObjectID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for key, task := range t.tasks {
+		if key.id != id || key.peerAddress == "" {
+			continue
+		}
+		if task.isRequired = false; task.waiterCount == 0 {
+			t.endTask(key, task)
+		}
+	}
+}
+
 // endTask requires the mutex.
 func (t *objectTaskTable) endTask(key objectTaskKey, task *objectTask) {
 	if task.cancel(); t.tasks[key] == task {

@@ -19,6 +19,7 @@ var workerRoutes = []string{
 	"GET " + storeclient.ObjectsPath + "/{id}/" + storeclient.OffsetParameter,
 	"POST " + storeclient.ObjectsPath + "/{id}",
 	"POST " + storeclient.ObjectsPath + "/{id}" + storeclient.RaceSuffix,
+	"POST " + storeclient.ObjectsPath + "/{id}" + storeclient.ReleaseSuffix,
 	"GET " + storeclient.ObjectsPath + "/{id}" + storeclient.ProgressSuffix,
 	"GET " + storeclient.BucketsPath + "/{hash}",
 	"POST " + storeclient.BucketsPath + "/{hash}",

@@ -69,6 +69,10 @@ func (u *replicaUpload) sendOrRace(ctx context.Context, store protocol.Member, o
 	cancel()
 	if monitor.Wait(); hasRivalWon {
 		u.removeHolder(store)
+		// A copy outlives its request, and would go on taking the link of the slow store. After an error it only wastes time.
+		u.worker.leaseGroup.Go(func() {
+			_ = u.worker.storeClient.ReleaseObject(ignoreActivity(context.WithoutCancel(ctx)), store.Address, u.object.id.String())
+		})
 		return nil
 	}
 	return err

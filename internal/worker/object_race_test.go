@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,9 +29,10 @@ const (
 
 // raceFixture is stores that model the progress of one object. They are named by their rank, and store 0 is the source.
 type raceFixture struct {
-	lease     *lease
-	startTime time.Time
-	ranks     map[string]int // by store name
+	lease        *lease
+	startTime    time.Time
+	ranks        map[string]int // by store name
+	releaseCount atomic.Int32
 
 	mutex sync.Mutex
 	// copyStartTimes holds the running or finished copies, and isAsked every store that has had one, by rank.
@@ -83,6 +85,10 @@ func (f *raceFixture) newHandler(rank int, bytesPerSecond float64) http.HandlerF
 	return func(response http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet {
 			_, _ = fmt.Fprint(response, getProgress())
+			return
+		}
+		if strings.HasSuffix(request.URL.Path, storeclient.ReleaseSuffix) {
+			f.releaseCount.Add(1)
 			return
 		}
 		_, _ = io.Copy(io.Discard, request.Body)
@@ -144,6 +150,8 @@ func TestLaggingCopyOfAnObjectIsReplacedByAFasterOne(t *testing.T) {
 					ranks = append(ranks, f.ranks[store.Name])
 				}
 				requireEqual(t, "stores of the segment", fmt.Sprint(test.expectedRanks), fmt.Sprint(ranks))
+				f.lease.worker.leaseGroup.Wait()
+				requireEqual(t, "the partner's copy is released", ranks[1] != 1, f.releaseCount.Load() == 1)
 				f.mutex.Lock()
 				defer f.mutex.Unlock()
 				if rivalCount := len(f.isAsked) - 2; rivalCount > test.maxRivalCount {

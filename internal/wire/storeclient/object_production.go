@@ -20,11 +20,13 @@ const (
 	ProducedSuffix = "/produced"
 	// ProgressSuffix, after the path of an object, takes a GET of the number of its bytes that the store has.
 	ProgressSuffix = "/progress"
+	// ReleaseSuffix, after the path of an object, takes a POST after which its copies end with their requests.
+	ReleaseSuffix = "/release"
 )
 
 // ProduceObject returns the size of the object with id once the store at address has it. The store copies it from peerAddress,
 // or encodes the bucket if that is empty. The store that encodes must have loaded enough of the bucket to know that it needs an object.
-// The work continues if ctx ends.
+// The work continues if ctx ends, so that it survives the loss of a worker.
 func (c *Client) ProduceObject(ctx context.Context, address, peerAddress, id string) (sizeBytes int64, _ error) {
 	return parseNumber(c.post(ctx, BucketRoute{Address: address, PeerAddress: peerAddress}, ObjectsPath+"/"+id, nil))
 }
@@ -32,6 +34,12 @@ func (c *Client) ProduceObject(ctx context.Context, address, peerAddress, id str
 // RaceObject is ProduceObject for work that ends with ctx, unless others need it.
 func (c *Client) RaceObject(ctx context.Context, address, peerAddress, id string) (sizeBytes int64, _ error) {
 	return parseNumber(c.post(ctx, BucketRoute{Address: address, PeerAddress: peerAddress}, ObjectsPath+"/"+id+RaceSuffix, nil))
+}
+
+// ReleaseObject makes the copies that ProduceObject has started at address end once no request waits for them.
+func (c *Client) ReleaseObject(ctx context.Context, address, id string) error {
+	_, err := c.post(ctx, BucketRoute{Address: address}, ObjectsPath+"/"+id+ReleaseSuffix, nil)
+	return err
 }
 
 // FetchObjectProgress returns how many bytes of an object the store at address has, by any kind of transfer.
