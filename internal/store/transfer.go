@@ -15,7 +15,7 @@ import (
 // admitUpload returns a handler that calls receive with the body of a PUT, once that has credit.
 func (s *server) admitUpload(receive func(request *http.Request, body io.Reader) error) func(http.ResponseWriter, *http.Request) error {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		body := &uploadBody{body: yieldingReader{request.Body}, credits: &s.credits, deadline: transport.TransferDeadline{Set: http.NewResponseController(response).SetReadDeadline}}
+		body := &uploadBody{body: &yieldingReader{source: request.Body}, credits: &s.credits, deadline: transport.TransferDeadline{Set: http.NewResponseController(response).SetReadDeadline}}
 		keepAlive := transport.StartKeepAlive(response, body.isAdvancing)
 		defer keepAlive.Stop()
 		if request.Header.Get("Expect") != "" {
@@ -88,11 +88,22 @@ func (b *uploadBody) Read(buffer []byte) (byteCount int, _ error) {
 	return byteCount, b.err
 }
 
-// yieldingReader lets other goroutines run before each read of bulk data. The runtime preempts only after
-// 10 ms, so a query behind a hundred transfers that use the CPU would wait for hundreds of milliseconds.
-type yieldingReader struct{ source io.Reader }
+// yieldBytes is about a quarter of a millisecond of work. A read gives one TLS record of 16 KiB.
+const yieldBytes = 256 << 10
 
-func (r yieldingReader) Read(buffer []byte) (int, error) {
-	runtime.Gosched()
-	return r.source.Read(buffer)
+// yieldingReader lets other goroutines run after each yieldBytes of bulk data. The runtime preempts only after
+// 10 ms, so a query behind a hundred transfers that use the CPU would wait for hundreds of milliseconds.
+type yieldingReader struct {
+	source    io.Reader
+	readBytes int // since the last yield
+}
+
+func (r *yieldingReader) Read(buffer []byte) (int, error) {
+	if r.readBytes >= yieldBytes {
+		r.readBytes = 0
+		runtime.Gosched()
+	}
+	count, err := r.source.Read(buffer)
+	r.readBytes += count
+	return count, err
 }
