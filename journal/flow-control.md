@@ -30,3 +30,5 @@ of those bytes, and its bucket objects would have had to be forwarded too. That 
 | Rules | 7 | 1 |
 | Tuning constants | 20 | 3 |
 | Lines of the files that held them | 436 | 160, and about 50 in the upload handler |
+
+One segment of each worker proved too many for a slow store at 175 workers; [large-objects.md](large-objects.md#three-more-losses-at-a-slow-store) has the remedy.
