@@ -15,7 +15,8 @@ import (
 // admitUpload returns a handler that calls receive with the body of a PUT, once that has credit.
 func (s *server) admitUpload(receive func(request *http.Request, body io.Reader) error) func(http.ResponseWriter, *http.Request) error {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		body := &uploadBody{body: &yieldingReader{source: request.Body}, credits: &s.credits, deadline: transport.TransferDeadline{Set: http.NewResponseController(response).SetReadDeadline}}
+		body := &uploadBody{body: &yieldingReader{source: request.Body}, credits: &s.credits}
+		body.deadline.Set = http.NewResponseController(response).SetReadDeadline
 		keepAlive := transport.StartKeepAlive(response, body.isAdvancing)
 		defer keepAlive.Stop()
 		if request.Header.Get("Expect") != "" {
