@@ -77,6 +77,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Proving pending merges without replay](merge-proofs.md)
 - [Deep levels at the stores](deep-levels.md)
 - [Loading, storing and querying deep buckets](served-buckets.md)
+- [The order of the first loads, and shared offers](first-loads.md)
 - [Large objects and slow stores](large-objects.md)
 - [Proving meta without a whole snapshot](shallow-meta.md)
 - [Comparing keys of contract data](contract-keys.md)

@@ -170,7 +170,7 @@ where the patch still applied and compiled, which it did for few, and otherwise 
 
 | Script | Result |
 |---|---|
-| `copies_slow_down_shared_link.py` | 1.72 times the bytes, where its limit is 1.7 |
+| `copies_slow_down_shared_link.py` | 1.72 times the bytes, where its limit is 1.7. [Hedges caused that](mirror-bytes.md#hedges-on-a-full-link), and it passes again |
 | `slow_statement_never_completes.py`, `balances_batch_never_shrinks.py` | Each delays every read of the disk, and its command had not ended after 140 s. Format 3 may need more reads for one ledger |
 
 `foreign_index_page_not_found.py` fails in its setup, because it assumes the fixed blocks of the previous index. It needs the new layout, and until then fails `.ci/run bugs`. `TestPageOfAnotherFileNeverHidesAKey` injects the same fault.

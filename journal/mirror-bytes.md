@@ -39,6 +39,50 @@ and the six faulty mirrors, all on 11 shared cores. Three alternating runs, all 
 
 That includes the end of whole snapshots. Merging alone took a classic chain of 12,000 ledgers on 24 workers from 123 to 110 MB, in one run each. The lakes' excess is from their faults: a lake without faults sent 1.00 times its size.
 
+## Where the bytes go
+
+On 175 workers, `mainnet-cluster.json` took 48.3 GB from the mirrors and 33.8 GB from a lake of 28. To see why, that chain was cut to a sixteenth of its ledgers and 2M transactions, and synced with `remote_level` 5,
+175 workers with their own caches, and 16 stores. The mirrors logged each path. Levels have the numbers of the full chain. One run, on an overloaded machine, with 339 starts:
+
+| Files | MB sent | MB of distinct files | Cause of the difference |
+|---|---|---|---|
+| Transactions | 233 | 222 | Input that a split made useless |
+| Headers and state files | 89 | 20 | Each start reads those of its deep buckets. This does not grow with the transactions |
+| Levels 0 to 4, and the `curr` of level 5 | 164 | 154 | |
+| The snap of level 5, and the `curr` of level 6 | 382 | 216 | Neighbors fetch the same one |
+| The snap of level 6 | 284 | 126 | It is also the last `curr` of its period, which each worker fetched itself |
+| Deeper levels, and the hot archive | 223 | 186 | Races |
+
+So half of the bytes are the workers' own levels. Those cover 5,700 to 13,700 ledgers, and a first chunk has about 4,400: **a start fetches the changes of two chunks.** They are needed for the hashes of the merges that the chunk repeats.
+
+| Option | Outcome |
+|---|---|
+| Take the last `curr` of level 6 from the store that has loaded it as a snap | Built. It helps only later starts. The row fell from 284 to 252 MB in one run |
+| Have the stores fetch the snap of level 5 and the `curr` of level 6 for the workers | It would save 166 MB of 1,375, and double the stores' first loads, for which all workers wait |
+| `remote_level` 6 | A worker's levels shrink to a quarter (computed), but that sync was [12 s slower](deep-levels.md#steps) |
+| Start chunks just after a spill of level 6 | There is one in 8,192 ledgers, for two first chunks |
+
+## Lakes with gaps
+
+A checkpoint may keep [one change of source](bugs/m-z-8-mixed-meta-sources.md). A lake that lacks 2% of its objects has a gap in three checkpoints of four, and everything after the gap was fetched again from another.
+The pool saw a success rate of 98%, and went on choosing it. With 12 workers on the chain above, one run each:
+
+| | MB sent, of 550 needed |
+|---|---|
+| Before | 643 |
+| A lake that could not complete a checkpoint is a last resort for a minute | 614 |
+| And the shorter side of the gaps is fetched again | 598, 600 |
+
+Each worker still learns by itself, at about two checkpoints for each faulty lake. With 100 workers, each has about ten checkpoints of that chain's lake, and the ratio is 1.45.
+
+## Hedges on a full link
+
+`copies_slow_down_shared_link.py` sent 1.42 to 1.72 times the bytes. The guess that leases were copied again was wrong: there were two leases, and 34 requests for eight files. Every transfer on the full link was late,
+so each got two hedges to the same mirror, which made all of them later. A hedge as fast as its original could also run to the end of the file.
+
+A mirror now gets no second request for a file whose transfer has at least a quarter of the rate of its other transfers, and a hedge that is neither ahead nor 1.5 times as fast ends after a block.
+The script sent 1.10 times the bytes, in 51 s instead of 65. A first version compared the rates since the present block began. It gained nothing, because a late transfer is hedged just when a block has ended.
+
 ## A test that lost its fault
 
 `lookup-no-good-bucket.json` expects a whole snapshot when a deep bucket has no good copy. The store now merged that bucket, and never asked for it. The scenario is unchanged, but its mirrors also claim

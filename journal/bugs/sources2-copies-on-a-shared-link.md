@@ -22,6 +22,8 @@ Comparing the workers' byte rates was rejected, because a worker that replay lim
 
 `TestNoLeaseIsCopiedSoonIfOneLinkLimitsEveryWorker`. `storage/copies_slow_down_shared_link.py` took 68 s and 2 leases instead of 151 s and 6, in one run each.
 
+The remaining excess came from [hedges](../mirror-bytes.md#hedges-on-a-full-link).
+
 ## Cost
 
 A single slow lease is still copied once. If the only two workers with leases both have slow links, an unused one takes over after about 5 minutes.

@@ -1,0 +1,70 @@
+# The order of the first loads, and shared offers
+
+## Problem
+
+On 175 workers and 16 stores, half of the workers [closed no ledger for 19 to 27 s](where-the-time-goes.md). The first lease is out after 1 to 2 s, since a trusted-hashes file with every checkpoint needs no walk. The rest is the stores' loads.
+
+These are the snaps of `mainnet-cluster.json`, projected from that chain at a sixteenth of its ledgers and a sixtieth of its transactions:
+
+| Level | Buckets | GB | GB of gzip | Needed to start |
+|---|---|---|---|---|
+| 6 | 147 | 22 | 7.5 | Nearly all, since a first chunk has about 4,400 ledgers and a snap 8,192 |
+| 7 | 37 | 13 | 4.9 | All |
+| 8 and 9 | 11 | 9 | 3.5 | None: their inputs can answer |
+
+A store's link takes about 150 MB/s, so the needed 12.4 GB take 5.2 s if they are spread evenly and nothing else runs. The stores' cores would take about 3.5 s. Four things made it longer:
+
+- A load's priority was its number of waiters. That is highest for levels 8 and 9, which every chunk asks for and none needs.
+- A load gave up its slot after 10 ms without data. On a full link all loads therefore ran at once, and all ended late.
+- A snap of level 7 was merged from inputs on four other stores. It waited for the slowest of those, and then took 1.7 times its own bytes over the link.
+- A chunk needs about 18 buckets, so nearly every chunk waits for the busiest or slowest store.
+
+## Options
+
+The real `bucketcache` ran in virtual time, with the buckets above at random stores. A link had 150 MB/s, a load at most 300 MB/s of content, and one store half of both. Objects were copied to each store's partner.
+Lookups, uploads and the mirrors' faults were left out, and the old code's 12 s are about half of what was measured. Cells are emulated seconds until a chunk's buckets can answer, as means of six placements.
+
+| | 175 chunks, 16 stores: mean; last | GB from mirrors | 512 chunks, 48 stores, 2.5 times the state | GB from mirrors |
+|---|---|---|---|---|
+| Before | 12.1; 18.5 | 9.8 | 13.3; 21.0 | 21.6 |
+| Needed loads first, oldest first, four at a time | 9.5; 16.4 | 10.3 | 12.5; 20.0 | 22.0 |
+| That, and no merge for which a worker waits | 7.1; 12.9 | 13.5 | 8.9; 14.3 | 33.5 |
+| **That order, and a merge's inputs on its own store** | 6.7; 12.4 | 10.1 | 10.8; 18.4 | 23.5 |
+| The same without races | 8.1; 17.0 | 8.3 | 12.3; 22.6 | 20.6 |
+| The same, with races after 0.5 s instead of 2 | 6.6; 11.8 | 9.7 | 10.7; 17.9 | 23.2 |
+| The same, with stores in rotation instead of by hash | 5.4; 12.3 | 10.3 | 10.3; 14.3 | 21.6 |
+
+The third row was on the main branch for a few commits. It is 2 s faster on the larger chain, but costs 10 GB from the mirrors, and as much on the stores' links, which also limit the rest of the sync.
+Rotation was not built, since adding a store would move every bucket. Two loads at a time instead of four gained up to 1.4 s, but leave a link idle whenever one source pauses.
+
+The guess that the order alone would halve the wait was wrong. It holds for one queue, but a chunk waits for the longest of 16.
+
+A queued load sends no request, so the partner's [race](served-buckets.md#a-slow-store) costs nothing until it has a free slot. It takes the queue from its end. A merge yields to no other load once it has begun, because its sources end a download that is not read.
+
+## A slow link
+
+A store behind a link of 40 Mbit/s needed 47 s for a bucket that its partner loads in 3 s (emulated with `tc`). It was never raced, since it looked like a slow mirror. A trial race after some seconds would find that out,
+but costs mirror bytes whenever the mirrors are the limit. Instead the store asks its partner how fast that has downloaded recently, and races if that was four times its own rate. Only a unit test covers this.
+
+## Offers
+
+A chunk that executes asked each of its buckets for all offers: 12 buckets, or up to 40 while those of levels 8 and 9 load. An old bucket's store thus sent them to nearly every worker, which does not scale with the stores.
+For 512 workers that is about 1 GB from each old bucket, or 12 s on the busiest store (projected).
+
+| Option | Verdict |
+|---|---|
+| Each bucket's store merges its offers with the next older store's result | One small reply for each chunk, but a chain of up to 40 steps |
+| Other stores relay the replies | It spreads the bytes, and removes none |
+| **The store of the newest level 7 snap merges the answers of that and all older buckets** | One more step. The 7 to 15 chunks that start before the next such snap share it |
+
+In a sync of the cut-down chain on 100 workers, 36 merged replies replaced 369, and all lookups' replies fell from 310 to 291 MB. Offers are 25 MB of those now (measured, one run each).
+A long chunk has no neighbors to share with, and asks each bucket itself.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Loading one bucket by key range on several stores | Only the whole has a hash, and a mirror's gzip cannot be entered in the middle. No chunk waits for a bucket above 0.7 GB, unless its eviction scan is in one |
+| Letting snaps of level 6 answer for those of level 7 | Each key would go to up to 147 buckets |
+| Fewer distinct starts | Every snap of level 6 is needed as long as chunks are shorter than 32,768 ledgers |
+| More copies of a hot bucket | A lookup costs a store 4 bytes and 0.2 µs for each key. For 512 workers that is about one core for a bucket that all of them ask (projected) |
