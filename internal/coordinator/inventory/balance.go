@@ -126,6 +126,18 @@ func (p *planner) assignGroup(segment *Segment, canReceive func(*Store) bool) {
 	p.setGroup(segment, best)
 }
 
+// assignPartlyHeld gives groups first to the segments that one group needs fewer copies for. Those that cost
+// the same anywhere then fill what is left of the shares, so that no group has to copy more than the others.
+func (p *planner) assignPartlyHeld() {
+	for range min(p.partlyHeld.GetCardinality(), maxPlannedRanges) {
+		index := p.partlyHeld.Minimum()
+		p.partlyHeld.Remove(index)
+		if segment := p.GetSegment(p.size.Range(int(index))); segment != nil && segment.hasLostGroup && p.mayMove(segment) {
+			p.assignGroup(segment, isReceiver)
+		}
+	}
+}
+
 // rankLast is an element of a rank that sorts those with the property after the others.
 func rankLast(hasProperty bool) float64 {
 	if hasProperty {

@@ -318,6 +318,34 @@ func TestDrainOfMostStoresFillsAllOthersAtOnce(t *testing.T) {
 	}
 }
 
+// The newest segments are all on a store that stays, so its group needs fewer copies for them than any other.
+func TestDrainLeavesRoomForTheSegmentsThatAGroupPartlyHolds(t *testing.T) {
+	n := newTestNode(t, 8, 0)
+	n.ListStores()
+	for _, g := range slices.Backward(slices.Clone(n.groups)) {
+		for range 100 {
+			n.addSegment(g.stores...)
+		}
+	}
+	n.settle()
+	var staying []*Store
+	for index, g := range slices.Clone(n.groups) {
+		for offset, store := range g.stores {
+			if isStaying := index == 2 || index < 2 && offset == 0; isStaying {
+				staying = append(staying, store)
+			} else {
+				n.SetUsage(store, true, false)
+			}
+		}
+	}
+	n.settle()
+	for _, store := range staying {
+		if store.SegmentCount != 200 || n.copyCount != 400 {
+			t.Errorf("%s: expected 200 segments after 400 copies in all, actual %d after %d", store.Name, store.SegmentCount, n.copyCount)
+		}
+	}
+}
+
 func TestDrainedStoreStaysWhileTheOtherCopiesShareAZone(t *testing.T) {
 	n := newTestNode(t, 4, 2)
 	n.SetUsage(n.stores[1], true, false)

@@ -196,7 +196,8 @@ func (t *Table) rebuildGroups() {
 			g.stores = nil
 		}
 	}
-	for _, segments := range t.ranges {
+	t.partlyHeld.Clear()
+	for index, segments := range t.ranges {
 		for _, segment := range segments {
 			// The shares have changed, so a segment whose copies have not begun chooses again.
 			if g := segment.group; g != nil && (g.stores == nil || !segment.isPlaced() && !g.isCopying(segment)) {
@@ -204,6 +205,9 @@ func (t *Table) rebuildGroups() {
 				segment.hasLostGroup = true
 			}
 			t.preferHeldGroup(segment)
+			if segment.hasLostGroup && slices.ContainsFunc(segment.holders, (*Store).isWritable) {
+				t.partlyHeld.AddInt(index)
+			}
 		}
 	}
 	t.unsettled.AddRange(0, uint64(len(t.ranges)))

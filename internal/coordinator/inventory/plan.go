@@ -51,6 +51,7 @@ func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
 	if t.HasUnknownStore() {
 		planner.heldThrough = watermark
 	}
+	planner.assignPartlyHeld()
 	for index := range roaring.Values(t.completed) {
 		planner.planRange(int(index))
 	}

@@ -125,6 +125,8 @@ type Table struct {
 	unsettled *roaring.Bitmap // indexes that Plan must examine
 	uploading *roaring.Bitmap // see SetUploading
 	completed *roaring.Bitmap // indexes with a finished copy or verification that Plan has not seen
+	// partlyHeld holds the indexes with a segment that has lost its group, and has a copy on a writable store.
+	partlyHeld roaring.Bitmap
 	// drainsToVerify holds the indexes in which a draining store may have the only intact copy.
 	drainsToVerify *roaring.Bitmap
 	// underReplicated is up to date but for the indexes in uncounted.
