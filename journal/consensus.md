@@ -155,6 +155,13 @@ migration have about 1,500.
 With one store and one coordinator, a read-only store blocks every commit, also that of `store add`. A cold start could give the only vote to the coordinator.
 That was rejected, because a watermark would then be on one disk, and `member remove --lost` of one member could remove a majority.
 
+A cold start admits every store of `store_names` that no record lists, and needs no commit for that. So the operator can start a store under a new name, list it and restart the coordinator. The new store and the coordinator are then a quorum.
+The refusal of `store add` says so, and `read_only_store_is_replaced_in_cold_start.py` tests it. `only_store_is_read_only.py` stays an expected failure. It needs `store add` to succeed before the new store runs, when one disk of two voters can write,
+and an exit code of 0 would then state what the loss of that one disk undoes. Letting `store add` force the cold start would save only the restart, and would end a group that still answers reads.
+
+`halted_node_has_no_status.py` also stays. Every process has restarted and one store is absent, so the running members see exactly what they would see after their own rollback, with a higher watermark on the absent store.
+Any status with a watermark could be stale, which invariant 4 forbids. The 503 names the halt, the store and the command that removes it.
+
 ## Two first cold starts
 
 One run of the real campaign, at a load of 300, ended with a coordinator that refused its own directory. Two coordinators had each completed the first cold start. The second sealed the first before

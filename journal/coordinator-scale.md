@@ -105,6 +105,35 @@ Single runs, on 11 cores that many other jobs shared, with a profiler attached (
 These do not show the goals of 3 s met. One process simulates all peers, and holds the voters. With 2,000 workers it lacked CPU time (2.6 cores in an earlier run), so sessions timed out and leaders resigned.
 With 48 stores, the leader's CPU time under its mutex was about 1.7 s for an idle failover, 2.3 s for one right after the jump, and 2.4 s for the jump, in about eight steps.
 
-Every store still receives every digest from the leader: 33 MB each, so 1.6 GB for 48 stores and 4.2 GB for 128. At 10 Gbit/s that is 1.3 and 3.4 s of the last jump (projected).
+Every store still received every digest from the leader: 33 MB each, so 1.6 GB for 48 stores and 4.2 GB for 128. At 10 Gbit/s that is 1.3 and 3.4 s of the last jump (projected).
 Serving the stores one after another would reach the median sooner, but the others would then fetch from all their peers at once. Letting the stores relay the digests would
-remove the term, and needs a read of single digests from a peer meanwhile. Neither was built.
+remove the term, and needs a read of single digests from a peer meanwhile. The next section builds that.
+
+## Digests from store to store
+
+| Option | Verdict |
+|---|---|
+| A store keeps only the digests of its own segments | Removes the bytes altogether. But any store's list proves marks without a leader, and pins the content of a range that has lost every copy. Not built |
+| The leader tells each store its parent in a tree | The leader must repair the tree. Not built |
+| **The six stores with the most digests get any backlog, and the others only one of up to 256** | Built. The others already fetched missing digests from their peers, but from all at once. They now ask one at a time, in random order, so each store that has the digests becomes a source |
+
+The watermark waits until one working store has its digests. A query whose store lacks a digest reads that one from a peer. A peer answers only if its list has the caller's last digest, and the leader
+always sends the first 256, so no store adopts another chain's. The first version of the single read lacked that check; an older test with a foreign list showed the need. Each report now has the checksum of the store's list, so the leader also checks what was fetched.
+
+The benchmark now reports, for each phase, the CPU time of the coordinator that leads at its end, and the bytes that the peers have received from it. Its stores copy the digests from each other without traffic.
+Emulated peers, 128 stores and 66M ledgers, on 11 cores that other jobs shared, at a load average of 30 to 220 (measured; the runs with 200 workers alternated):
+
+| Workers; digests to | Last jump: seconds; leader's CPU seconds; MB | Longest gap in status | Failover midway; when synced; idle | Rebuild |
+|---|---|---|---|---|
+| 200; every store | 11.7; 7.9; 365 and 41.0; 48.7; 5,194 | 7.6 and 18.6 s | 1.8; 2.3; 2.5 and 2.2; 3.0; 4.1 s | 4.1 and 8.6 s |
+| 200; six stores | 2.8; 4.7; 274 and 5.3; 7.4; 288 | 1.3 and 1.2 s | 1.1; 4.0; 2.5 and 1.7; 4.8; 3.5 s | 4.0 and 5.2 s |
+| 2,000; every store, with a profiler | 44.7; not counted | 36.1 s | 1.9; 3.3; 2.6 s | 5.3 s |
+| 2,000; six stores, with a profiler | 3.3; 8.6; 296 | 2.4 s | 4.9; 6.3; 4.5 s | 8.7 s |
+
+The 365 MB cannot be the whole jump, which has 4.2 GB of digests; the leader probably changed within it. Another run of the last row, at a load average over 70, took 14 s for the jump and 9.2 s for a failover, and its process then ran out of file descriptors.
+
+The failover right after the jump became slower. The jump used to last long enough for the standbys to receive the receipts, and now that failover is nearly a rebuild.
+What remains grows with the segments alone. In an idle failover with 2,000 workers the leader used 8.8 CPU seconds, of which 2.5 were serial: 0.95 for the inventories, 0.8 for the first steps, 0.5 to load its replica and 0.3 for the first status. Those are cache misses in passes over 258,000 segments. TLS handshakes took 1.6.
+So a failover in 3 s at full size is still not shown.
+
+Encoding `chain.Hash` as one byte string made a batch of receipts 2.7 times faster to encode (one run). It was left out, since it also changes how `encoding/gob` treats every hash, and the encoding is not serial.

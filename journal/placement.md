@@ -53,7 +53,29 @@ For the changes of size below, each store had its own network namespace and a li
 
 The second row misses the goal of 70%. The busiest links were about 90% used, so the loss is bytes that need not have moved, and uneven shares. Going to 12 stores made 1,582 copies where about 1,040
 suffice: each `store add` is its own plan, and a dissolved group sends segments between the old stores too. The index shards use the same links. Going to 6, one store received 208 MB and the others 138 to 155,
-since the load ignores bucket objects, which are a larger part in format 3. Not tried: holding moves until the members are stable, and sizes from the stores instead of the estimate.
+since the load ignores bucket objects, which are a larger part in format 3.
+
+### Fewer bytes, on more links
+
+| Cause | Change |
+|---|---|
+| Four old stores sent both copies of every moved segment, while the links of eight new ones sent little | The stores of a group copy one after another, and the first becomes a source |
+| Each `store add` or `store drain` changed the previous plan, which gave 11 groups for 12 stores and 5 for 6, and moves between old stores | A plan is also derived from the groups that the series of changes started from, and the one that holds more segments already wins. Holding moves for a time was rejected, since changes that are minutes apart overlap too when a move takes hours |
+| The estimate ignored bucket objects | Each store reports a segment's bytes with its objects |
+| Segments chose their groups in ascending order. Those with a copy on a remaining store could come last, and took their group a tenth over its share | They choose first |
+
+The same method with 1.4 GB, three zones and 48 Mbit/s, at a load average of 60 to 170 (emulated links). The time runs from the first command until status shows every segment in place. The first three changes were measured only together.
+
+| Build | 4 to 12 stores | 16 to 6 stores |
+|---|---|---|
+| Before | 70% | 66%, 71% |
+| The first three changes | 101%, 89%, 96% | 72%, 72%, 69%, 73% |
+| And the segments above eight times the mean size first | | 65%, 64% |
+| The first three and the fourth | 97% | 76%, 73%, 75% |
+
+A figure can exceed 100% because it counts only the old stores' links. The last figure of the second and fourth rows, and those of the first, are for ten commands in turn; the others for one command with ten names.
+Large segments first was a wrong guess, and was dropped: the links that idled at the end belonged to groups that had reached their share, and waited for no large copy.
+Going to 6 stores, every receiver's link is full for about 25 of 34 s. The rest is the stores that started with less and so receive more, the last objects of 20 MB, and index shards that are copied again after each removal.
 
 ## What it costs
 
@@ -95,3 +117,11 @@ The watermark still stays while a stitched range has no copy. Groups make that r
 `TestStoresAreAddedDrainedAndReplacedWithoutDowntime` timed out once in the gate. In 2 of 48 further runs the added store ended with 11 or 14 of its 16 segments (measured).
 The segments of the dissolved group alone brought it within the tolerance that starts the balancer. The balancer also ended while its remaining candidates were only too recent to move.
 An empty store now starts it, and a candidate that can move later keeps it active. All of 150 runs then ended with 16.
+
+A second model read that change and found no defect. A store that can never get a segment now keeps the balancer active, which then evens the others more finely and still ends. A new leader does not resume an unfinished balancing that is within the tolerance.
+
+## Segments that stayed counted as misplaced
+
+Commit 11bfcb43 counted all segments again at each change of the groups, on the theory that a group's kind changes the count. The count does not read the kind. The cause was that a segment whose move was given up returned to the group
+that holds it without being counted again, which also happens without a change of the groups. The random test now compares the counts with a full scan after each step, and failed for 22 of 100 seeds with that commit.
+Every change of a segment's group now marks it, and the scan of all segments is gone.

@@ -14,6 +14,16 @@ ranges, and left them until a worker was idle. A leader that adopts chunks now t
 
 Both now equal the time to the first status of the new leader's schedule. It waits 1.5 s for running workers to restate their leases.
 
+With three zones of one coordinator, one store and three workers each, the loss of the leader's zone gave these times (four runs each). The goal is 3 s.
+
+| The zone | Reassigned after |
+|---|---|
+| Is killed | 1.53 to 1.65 s |
+| Loses its power | 4.2 s |
+
+The second misses the goal by three waits in a row. Its store was the raft leader, so the election took 1.3 s. The new raft leader then gave the coordinator its own 1.25 s, and the new coordinator waited 1.5 s for the workers.
+Voters could watch the coordinator all the time, and save the second wait. But a slow link to it would then slow their elections, so that was not built.
+
 In a campaign of 429 runs, the slowest reassignment after a partition took 10 s. That worker still reached the leader but no store, so only the stall timeout of its lease showed the fault.
 
 ## A live ledger was durable after 17 s

@@ -66,4 +66,4 @@ absent file while a peer is paused. The effect on mirror bytes was not measured.
 ## A mark that arrives during a miss
 
 `TestReadsContinueWhileSegmentsAreSuperseded` failed once in a run of all tests, and in none of 205 runs by itself. The cause is inferred from the code and the error: a read that waits for a mark decides whether to
-go on after it has missed, and the mark can arrive between the two. It then gave up just as the segment became readable. It now tries once more. No test forces that order.
+go on after it has missed, and the mark can arrive between the two. It then gave up just as the segment became readable. It now tries once more. `TestReadSucceedsIfTheMarkArrivesDuringAnyMiss` forces that order in the retry loop, and fails without the change.

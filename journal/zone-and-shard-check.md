@@ -11,7 +11,10 @@ A model that wrote none of these redesigns listed their promises, read the code,
 | The watermark fell in a cold start, beside a running store that had it | The store had been forgotten and had returned, and all other disks were then rolled back. The round ended with the members that those disks name | The round must include the newest State that was reported, and waits one failure timeout if any store is forgotten | 3 of 3 unit runs | 0 of 10 |
 | A shard of another node was adopted, and would prove transactions absent | Its files named only the slice. Found by reading | Their digest includes the node and instance IDs | | |
 
-The third case was outside the manual's promise, and still is if the store is absent or takes longer. A forgotten coordinator gets no such wait, since no State lists it.
+The third case was outside the manual's promise, and still is if the store is absent or takes longer. A forgotten coordinator got no such wait, since no State lists it.
+
+A second model checked that argument. For an absent store it holds: the other disks, rolled back, equal those of a node to which the store never returned, and that node must start without it. No protocol can tell the two apart.
+For a coordinator it does not: the configuration lists them, so a State with fewer shows that one is forgotten. The watermark fell beside a running one in 5 of 5 unit runs, and the same wait now covers it.
 
 The first fix was incomplete, and its test failed once in 150 runs. If a link ended just after its delayed messages, their round trip came back into effect with the peer's next hello, and was not measured again.
 With the connections reset at that moment, 33 of about 450 recoveries took over a second, and none of about 480 once a reappearance also starts the measurement.
