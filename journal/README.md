@@ -112,6 +112,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Answers that are complete, or say what they omit](partial-answers.md)
 - [Horizon's history API](horizon-api.md)
 - [Statements that add up](statements.md)
+- [Past state, contract accounts, tokens and supply](past-state.md)
 - [The Parquet export, and other bulk answers](warehouse-export.md)
 - [XDR as JSON](xdr-json.md)
 

@@ -16,10 +16,12 @@ import (
 
 // This file serves an account's offers and data entries, claimable balances, and any entry by its key.
 
-// maxEntryCount is the longest page of decoded entries. A claimable balance with 10 nested predicates has 40 KB in memory.
-const maxEntryCount = 1000
-
-var costOfEntries = memoryCost{ledgerCount: 2, parallelReadCount: maxParallelReads, sizeBytes: 16 << 20}
+const (
+	// maxEntryCount is the longest page of decoded entries.
+	maxEntryCount = 1000
+	// entryExpansion is the memory of a decoded entry over its XDR. A nested predicate has 8 bytes, and becomes a map.
+	entryExpansion = 48
+)
 
 // entryList is a list of the entries of one account.
 type entryList struct {
@@ -52,7 +54,17 @@ func (h *Handler) getEntryPage(ctx context.Context, request *http.Request, list 
 	if err != nil {
 		return nil, err
 	}
-	entries, nextCursor, err := readMemberPage(ctx, h, page, list.newList(account), describeEntries)
+	var sizeBytes int64
+	describe := func(ctx context.Context, versions []entryVersion) ([]decoded.Fields, error) {
+		for _, version := range versions {
+			sizeBytes += entryExpansion * int64(len(version.Entry))
+		}
+		if err := reserveMemory(ctx, sizeBytes); err != nil {
+			return nil, err
+		}
+		return describeEntries(versions)
+	}
+	entries, nextCursor, err := readMemberPage(ctx, h, page, list.newList(account), describe)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +79,7 @@ func (h *Handler) getEntryPage(ctx context.Context, request *http.Request, list 
 	return decoded.Fields{"account": address, "ledger": page.ledger, list.fieldName: entries, "next_cursor": nextCursor}, nil
 }
 
-func describeEntries(_ context.Context, versions []entryVersion) (entries []decoded.Fields, err error) {
+func describeEntries(versions []entryVersion) (entries []decoded.Fields, err error) {
 	entries = make([]decoded.Fields, len(versions))
 	for i := 0; i < len(versions) && err == nil; i++ {
 		entries[i], err = decoded.DescribeEntry(versions[i].Entry)

@@ -111,9 +111,13 @@ func (h *Handler) findEntryWithTTL(ctx context.Context, ledgerKey []byte, asOf c
 	}
 	isTemporary := view.MustType() == xdr.LedgerEntryTypeContractData &&
 		view.MustContractData().MustDurability().MustValue() == xdr.ContractDataDurabilityTemporary
-	version, err := h.findArchivableVersion(ctx, ledgerKey, asOf)
+	findVersion := h.findArchivableVersion
+	if isTemporary {
+		findVersion = h.findVersion
+	}
+	version, err := findVersion(ctx, ledgerKey, asOf)
 	switch entry = version.Entry; {
-	case err != nil || entry == nil || (version.IsEvicted && isTemporary):
+	case err != nil || entry == nil:
 		return nil, nil, err
 	case version.IsEvicted:
 		return entry, new(uint32), nil
