@@ -220,16 +220,20 @@ func describeHolder(asset ledgerview.Asset, version *entryVersion) (holderReply,
 	return holderReply{holder.String(), newBalance(asset, big.NewInt(int64(stroops))), lastModified}, nil
 }
 
+// parseAssetPage reads the asset in the path, which it resolves, and the parameters of a page.
+func (h *Handler) parseAssetPage(ctx context.Context, request *http.Request) (selected assetOrToken, page statePage, err error) {
+	if selected, err = parseAssetOrToken(request.PathValue("asset")); err == nil {
+		page, err = h.parseStatePage(ctx, request.Form, maxRowCount)
+	}
+	if err == nil {
+		err = h.resolveAssetContract(ctx, &selected, page.ledger)
+	}
+	return selected, page, err
+}
+
 func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, error) {
-	selected, err := parseAssetOrToken(request.PathValue("asset"))
+	selected, page, err := h.parseAssetPage(ctx, request)
 	if err != nil {
-		return nil, err
-	}
-	page, err := h.parseStatePage(ctx, request.Form, maxRowCount)
-	if err != nil {
-		return nil, err
-	}
-	if err := h.resolveAssetContract(ctx, &selected, page.ledger); err != nil {
 		return nil, err
 	}
 	if selected.isToken() && request.Form.Has("kinds") {

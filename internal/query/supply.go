@@ -51,17 +51,11 @@ func (s *supplySums) describe() *map[string]supplyPart {
 }
 
 func (h *Handler) getSupply(ctx context.Context, request *http.Request) (any, error) {
-	selected, err := parseAssetOrToken(request.PathValue("asset"))
+	selected, page, err := h.parseAssetPage(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	page, err := h.parseStatePage(ctx, request.Form, maxRowCount)
-	if err != nil {
-		return nil, err
-	}
-	if err := h.resolveAssetContract(ctx, &selected, page.ledger); err != nil {
-		return nil, err
-	} else if selected.isToken() || !selected.asset.IsIssued() {
+	if selected.isToken() || !selected.asset.IsIssued() {
 		return nil, newArgumentError("asset %s has no issuer, expected CODE:ISSUER or the ID of its contract", selected)
 	}
 	scan, sums := holderScan{handler: h, asset: selected.asset, asOf: page.ledger, kinds: allHolderKinds}, new(supplySums)
