@@ -171,3 +171,19 @@ func TestLedgerCacheStaysWithinItsCapacity(t *testing.T) {
 		t.Fatalf("cache holds %d bytes, capacity %d", cachedBytes, capacityBytes)
 	}
 }
+
+func TestSearchOfOneLedgerAsksOnlyItsHoldersWhileAPeerFails(t *testing.T) {
+	const size = 64
+	r, local, peers := new(Reader), &localStore{segmentSize: size}, newTestPeers(48, 1000, size)
+	planned := selectCover(nil, peers, "", size)
+	r.plans.current.Store(&searchPlan{peers: planned, endTime: time.Now().Add(time.Hour)})
+	planned[0].failedAt.Store(new(time.Now().Add(time.Hour)))
+	for i := range 48 {
+		ledger := local.segmentSize.Range(i).Last
+		stages := r.planSearch(local, peers, nil, chain.Range{First: ledger, Last: ledger})
+		holders := slices.Concat(stages[:len(stages)-1]...)
+		if len(holders) != 2 || !slices.ContainsFunc(stages[0], (*peer).isHealthy) || len(stages[len(stages)-1]) != 46 {
+			t.Errorf("ledger %d: expected a healthy holder first, and the 46 others last; actual %d holders", ledger, len(holders))
+		}
+	}
+}

@@ -212,35 +212,35 @@ func (s *searchAttempt[Request, Reply]) addOutcome(result outcome[Reply]) {
 	s.gap = s.covered.findGap(s.required)
 }
 
-// run asks the planned peers, and the others once one of these fails, is late, or leaves a gap.
+// run asks the peers in stages. The next starts once a peer fails or is late, or the replies leave a gap.
 func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, local *localStore, deadline time.Time) error {
 	s.covered = newCoverageUnion(s.required, local.segmentSize)
 	own := s.callLocal(ctx, r, local, s.request)
 	if s.addOutcome(own); s.gap == 0 {
 		return nil
 	}
-	planned, others := r.splitPeers(local, own.coverage, s.required)
-	calls := s.prepareCalls(r, local, deadline, len(planned)+len(others), s.request)
+	peers := *r.peers.Load()
+	stages := r.planSearch(local, peers, own.coverage, s.required)
+	calls := s.prepareCalls(r, local, deadline, len(peers), s.request)
 	defer calls.finish()
-	hedge := time.NewTimer(calls.latency.getHedgeDelay())
-	defer hedge.Stop()
-	hedgeTimeout := hedge.C
-	var slowPeers []*peer // those that were pending when the hedge started
-	for calls.start(planned); s.gap != 0 && ctx.Err() == nil; {
-		if len(others) > 0 && !calls.isExpired && (len(calls.pending) == 0 || s.cause != nil || slowPeers != nil) {
-			calls.start(others)
-			others = nil
+	var slowPeers []*peer // those that were pending when a hedge started
+	for needsStage := true; s.gap != 0 && ctx.Err() == nil; {
+		if len(stages) > 0 && !calls.isExpired && (needsStage || len(calls.pending) == 0) {
+			calls.start(stages[0])
+			stages = stages[1:]
 		}
-		if len(others) == 0 {
-			hedgeTimeout = nil
-		}
-		if len(calls.pending) == 0 || (s.skipsUnhealthy && len(others) == 0 && !slices.ContainsFunc(calls.pending, (*peer).isHealthy)) {
+		if len(calls.pending) == 0 || (s.skipsUnhealthy && len(stages) == 0 && !slices.ContainsFunc(calls.pending, (*peer).isHealthy)) {
 			break
 		}
-		if result, isReceived := calls.receive(ctx, hedgeTimeout); !isReceived {
+		var hedgeTimeout <-chan time.Time
+		if len(stages) > 0 {
+			hedgeTimeout = time.After(calls.latency.getHedgeDelay())
+		}
+		result, isReceived := calls.receive(ctx, hedgeTimeout)
+		if needsStage = !isReceived || result.err != nil; isReceived {
+			s.addOutcome(result)
+		} else {
 			slowPeers = slices.Clone(calls.pending)
-		} else if s.addOutcome(result); len(others) > 0 {
-			hedge.Reset(calls.latency.getHedgeDelay())
 		}
 	}
 	return s.finish(ctx, r, local, slices.DeleteFunc(slowPeers, func(p *peer) bool { return !slices.Contains(calls.pending, p) }))

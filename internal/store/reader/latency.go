@@ -67,6 +67,17 @@ func (l *peerLatency) needsProbe() bool {
 	return sampleTime != nil && time.Duration(l.meanNanoseconds.Load()) > negligibleLatency && time.Since(*sampleTime) > latencyLifetime
 }
 
+// findSlowestUnmeasured returns the slowest healthy peer that needs a probe, or nil.
+func findSlowestUnmeasured(peers []*peer) (slowest *peer) {
+	for _, current := range peers {
+		isSlowest := slowest == nil || current.latency.computeCost(0) > slowest.latency.computeCost(0)
+		if isSlowest && current.isHealthy() && current.latency.needsProbe() {
+			slowest = current
+		}
+	}
+	return slowest
+}
+
 // Wait is what a read waits for beside the store's own processor and disk.
 type Wait string
 

@@ -31,26 +31,32 @@ type planCache struct {
 	current atomic.Pointer[searchPlan]
 }
 
-// splitPeers returns the peers that are expected to complete a search of required, and the others.
-func (r *Reader) splitPeers(local *localStore, own *storeCoverage, required chain.Range) (planned, others []*peer) {
-	peers, plan := *r.peers.Load(), r.plans.current.Load()
+// planSearch returns all peers in stages: those that are expected
+// to complete a search of required, its other known holders, and the rest.
+func (r *Reader) planSearch(local *localStore, peers []*peer, own *storeCoverage, required chain.Range) [][]*peer {
+	plan := r.plans.current.Load()
 	if (plan == nil || time.Now().After(plan.endTime)) && r.plans.mutex.TryLock() {
 		plan = &searchPlan{peers: selectCover(own, peers, r.options.Name, local.segmentSize), endTime: time.Now().Add(planLifetime)}
 		r.plans.current.Store(plan)
 		r.plans.mutex.Unlock()
 	}
+	var planned, spare, others []*peer
+	hasGap := false
 	for _, current := range peers {
-		covered := current.coverage.Load()
-		switch isPlanned := plan == nil || slices.Contains(plan.peers, current); {
-		case isPlanned && !current.isHealthy(): // It has failed since, so the plan has a gap.
-			return peers, nil
-		case isPlanned && (covered == nil || covered.overlaps(required)):
-			planned = append(planned, current)
-		default:
+		switch covered := current.coverage.Load(); {
+		case covered != nil && !covered.overlaps(required):
 			others = append(others, current)
+		case plan == nil || slices.Contains(plan.peers, current):
+			planned = append(planned, current)
+			hasGap = hasGap || !current.isHealthy() // It has failed since the plan was made.
+		default:
+			spare = append(spare, current)
 		}
 	}
-	return planned, others
+	if hasGap {
+		planned, spare = append(planned, spare...), nil
+	}
+	return slices.DeleteFunc([][]*peer{planned, spare, others}, func(stage []*peer) bool { return len(stage) == 0 })
 }
 
 // selectCover returns healthy peers, none of which is redundant, that with own cover what all healthy peers do. own may be nil.

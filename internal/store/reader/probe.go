@@ -24,7 +24,7 @@ type probeResult struct {
 func (p *probeResult) isReached() bool { return p != nil && p.failingSince.IsZero() }
 
 // ProbePeers calls each connected peer, unless it has answered a probe and has not failed since.
-// While the store serves reads, it also calls the peers that those avoid for their latency.
+// While the store serves reads, it also calls one peer that those may avoid for its latency.
 func (r *Reader) ProbePeers(ctx context.Context) {
 	local, err := r.getLocal()
 	if err != nil {
@@ -33,13 +33,16 @@ func (r *Reader) ProbePeers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var group sync.WaitGroup
-	isServing := r.hasCalledPeers.Swap(false)
+	var avoided *peer
+	if r.hasCalledPeers.Swap(false) {
+		avoided = findSlowestUnmeasured(*r.peers.Load())
+	}
 	for _, target := range *r.peers.Load() {
 		previous, failedAt := target.probe.Load(), target.failedAt.Load()
 		mayBeUnreachable := !previous.isReached() || failedAt != nil && failedAt.After(previous.startTime)
 		if !target.isConnected.Load() {
 			target.probe.Store(nil)
-		} else if mayBeUnreachable || isServing && target.latency.needsProbe() {
+		} else if mayBeUnreachable || target == avoided {
 			group.Go(func() {
 				result := &probeResult{startTime: time.Now()}
 				if probeOperation.callPeer(ctx, r, local, target, &protocol.Empty{}).err != nil {

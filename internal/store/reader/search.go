@@ -67,15 +67,18 @@ func (e execution) findTransaction(request *findHashRequest) (*Transaction, erro
 // Of several inclusions it returns the final one, or else the first. A final inclusion needs no
 // quorum; any other, and ErrNotFound, is linearizable.
 func (r *Reader) FindTransaction(ctx context.Context, hash chain.Hash) (*Transaction, error) {
-	// A slow search overlaps the quorum read that it may need. A fast one saves it, if the transaction is found.
-	getWatermark, cancel := r.prefetchWatermark(ctx)
-	defer cancel()
+	getWatermark := r.GetWatermark
+	if r.isSyncing() { // Many transactions are then above the watermark, and the stores reply slowly.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		getWatermark = r.prefetchWatermark(ctx)
+	}
 	known := r.GetReportedLedger()
 	found, err := r.FindTransactionUpTo(ctx, hash, known)
 	if !DependsOnWatermark(found, err) {
 		return found, err
 	}
-	reply, watermarkError := getWatermark()
+	reply, watermarkError := getWatermark(ctx)
 	if watermarkError != nil {
 		return nil, watermarkError
 	} else if reply.Watermark.Ledger <= known {

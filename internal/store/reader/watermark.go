@@ -125,28 +125,25 @@ func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, err
 	return reply, nil
 }
 
-// prefetchWatermark starts a GetWatermark after negligibleLatency. getWatermark, which
-// may be called once, starts it sooner or waits for it. The caller must call cancel.
-func (r *Reader) prefetchWatermark(ctx context.Context) (getWatermark func() (protocol.WatermarkReply, error), cancel func()) {
+// isSyncing reports whether the leader has last said that the node lacks history.
+func (r *Reader) isSyncing() bool {
+	condition := r.condition.Load()
+	return condition != nil && condition.State == protocol.StateSyncing
+}
+
+// prefetchWatermark starts a GetWatermark that ends with ctx, and returns the function that waits for it.
+func (r *Reader) prefetchWatermark(ctx context.Context) func(context.Context) (protocol.WatermarkReply, error) {
 	var reply protocol.WatermarkReply
 	var err error
-	prefetchContext, cancelPrefetch := context.WithCancel(admission.WithoutSuspension(ctx))
 	isDone := make(chan struct{})
-	timer := time.AfterFunc(negligibleLatency, func() {
+	go func() {
 		defer close(isDone)
-		reply, err = r.GetWatermark(prefetchContext)
-	})
-	getWatermark = func() (protocol.WatermarkReply, error) {
-		if timer.Stop() {
-			return r.GetWatermark(ctx)
-		}
+		reply, err = r.GetWatermark(admission.WithoutSuspension(ctx))
+	}()
+	return func(ctx context.Context) (protocol.WatermarkReply, error) {
 		defer admission.Suspend(ctx)()
 		<-isDone
 		return reply, err
-	}
-	return getWatermark, func() {
-		timer.Stop()
-		cancelPrefetch()
 	}
 }
 
