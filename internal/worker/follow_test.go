@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +58,27 @@ func TestFollowerUploadsShortSegmentsAndThenTheFullOne(t *testing.T) {
 	anchors[len(anchors)-1].Hash = closed.Hash
 	f.waitForResult(f.assignLease(protocol.Lease{Kind: protocol.LeaseReplay, Range: full, Anchors: anchors}), protocol.OutcomeDone)
 	requireEqual(t, "the full segment equals a chunk's", true, bytes.Equal(followed, f.stores[0].takeSegments()[full]))
+}
+
+func TestShortSegmentOfAFollowerWaitsForNoCredit(t *testing.T) {
+	const tip = 2000
+	f := newFixture(t, tip)
+	f.settings.Identity.SegmentSize = 2048
+	var largeCount, waitingCount atomic.Int32
+	f.infos[0].Address = f.serve(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.ContentLength >= storeclient.LargeUploadBytes {
+			largeCount.Add(1)
+		}
+		if request.Header.Get("Expect") != "" {
+			waitingCount.Add(1)
+		}
+		f.stores[0].ServeHTTP(response, request)
+	}))
+	f.startNetwork(0)
+	f.startWorker()
+	f.waitForUploaded(f.assignFollow(1), tip)
+	requireEqual(t, "has a large upload", true, largeCount.Load() > 0)
+	requireEqual(t, "uploads that waited for credit", 0, waitingCount.Load())
 }
 
 func TestLedgersThatCloseTogetherAreSeparateShortSegments(t *testing.T) {

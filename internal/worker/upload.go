@@ -72,6 +72,10 @@ func (q *uploadQueue) waitForUploads() { <-q.previousDone }
 // uploadSegment returns nil once at least one store has the segment.
 func (l *lease) uploadSegment(ctx context.Context, ledgers chain.Range, content *spool) error {
 	w := l.worker
+	// A live ledger must not queue behind the segments of a sync. The node has only two followers.
+	if l.Kind == protocol.LeaseFollow && !l.node.identity.SegmentSize.IsFull(ledgers) {
+		ctx = storeclient.WithUrgency(ctx)
+	}
 	for retries := w.startRetries(problemUpload); ; {
 		_, _, storesChanged := w.getStores()
 		isStored, err := l.uploadReplicas(ctx, l.getPlacementKey(ledgers.First), content)
@@ -123,7 +127,7 @@ type replicaUpload struct {
 // It returns the errors of the failed stores.
 func (l *lease) uploadReplicas(ctx context.Context, key uint64, content *spool) (isStored bool, _ error) {
 	// The first group has made the remote objects, so no other is preferred for being free.
-	needsCredit := content.sizeBytes >= storeclient.LargeUploadBytes && len(content.remoteObjects) == 0
+	needsCredit := storeclient.NeedsCredit(ctx, content.sizeBytes) && len(content.remoteObjects) == 0
 	u := &replicaUpload{lease: l, key: key, needsCredit: needsCredit, preferred: waitForObjects(ctx, content.remoteObjects)}
 	u.object = content.findLargestObject(l)
 	u.send = func(ctx context.Context, address string, isRival bool, onGranted func()) error {

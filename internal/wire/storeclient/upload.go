@@ -18,8 +18,20 @@ func (c *Client) UploadSegment(ctx context.Context, address string, content io.R
 	return c.Upload(ctx, address, SegmentsPath, content, sizeBytes, onGranted)
 }
 
+type urgencyKey struct{}
+
+// WithUrgency returns a context whose uploads wait for no credit, whatever their size.
+func WithUrgency(ctx context.Context) context.Context {
+	return context.WithValue(ctx, urgencyKey{}, true)
+}
+
+// NeedsCredit reports whether an upload of sizeBytes under ctx waits for credit.
+func NeedsCredit(ctx context.Context, sizeBytes int64) bool {
+	return sizeBytes >= LargeUploadBytes && ctx.Value(urgencyKey{}) == nil
+}
+
 // Upload sends a PUT of the sizeBytes bytes of content to path on the store at
-// address (host:port), in one attempt. From LargeUploadBytes it sends nothing
+// address (host:port), in one attempt. If it NeedsCredit, it sends nothing
 // until the store has granted credit with "100 Continue", and then calls
 // onGranted, which may be nil. It does not use content after it returns.
 func (c *Client) Upload(ctx context.Context, address, path string, content io.ReaderAt, sizeBytes int64, onGranted func()) error {
@@ -35,7 +47,7 @@ func (c *Client) Upload(ctx context.Context, address, path string, content io.Re
 	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(source, 0, sizeBytes)), nil }
 	request.Body, _ = request.GetBody()
 	request.Header["Idempotency-Key"] = nil // lets net/http repeat the request if an idle connection was closed
-	if sizeBytes >= LargeUploadBytes {
+	if NeedsCredit(ctx, sizeBytes) {
 		request.Header.Set("Expect", "100-continue")
 	}
 	response, err := c.send(request)
