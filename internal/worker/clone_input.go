@@ -100,8 +100,13 @@ func readInputSource[T any](ctx context.Context, source *inputSource, ledgers ch
 	return value, err
 }
 
+// metaOrigin is a clone source or a meta source.
+type metaOrigin interface {
+	ReadMeta(ctx context.Context, ledgers chain.Range, visit func(meta []byte) error) error
+}
+
 // newOriginReader returns the ledgerReader of origin, whose ledgers have their meta. An error of visit counts as wrong data.
-func newOriginReader(origin clonesource.Origin) ledgerReader {
+func newOriginReader(origin metaOrigin) ledgerReader {
 	return func(ctx context.Context, ledgers chain.Range, visit func(*chain.Ledger) error) error {
 		expected := ledgers.First
 		return origin.ReadMeta(ctx, ledgers, func(record []byte) error {
@@ -153,7 +158,7 @@ func (l *lease) fetchHeaderFile(ctx context.Context, request mirror.HeaderReques
 	}
 	// A clone source has no header file for the ledgers after its last checkpoint.
 	sources := listPartSources(l, ledgers, !last.IsCheckpoint(), readClone, readMirrors)
-	file, err := readSources(ctx, append(sources, listRecentSources(l, ledgers, readHeaders)...)...)
+	file, err := readSources(ctx, append(sources, listOptionalSources(l, ledgers, readHeaders)...)...)
 	file.err = err
 	return file
 }
@@ -208,7 +213,7 @@ func (l *lease) readClonedContent(
 }
 
 // fetchLedgerContent returns headers, anchored ledgers of one checkpoint, with their transactions or their meta. fillFromMirrors
-// sets those in its argument. Unless needsMeta, the stores and the network are sources too; their meta is read by fetchMeta.
+// sets those in its argument. Unless needsMeta, the optional sources are asked too; their meta is read by fetchMeta.
 func (l *lease) fetchLedgerContent(
 	ctx context.Context, headers []chain.Ledger, needsMeta bool, fillFromMirrors func(context.Context, []chain.Ledger) error,
 ) ([]chain.Ledger, error) {
@@ -238,7 +243,7 @@ func (l *lease) fetchLedgerContent(
 		sources[index].isExclusive = l.mayUseMeta(last) && needed.First <= l.CloneDigests.Last // Other meta may have another digest.
 	}
 	if !needsMeta && (!needsClone || !hasClone) {
-		sources = append(sources, listRecentSources(l, needed, func(ctx context.Context, read ledgerReader) (ledgerContent, error) {
+		sources = append(sources, listOptionalSources(l, needed, func(ctx context.Context, read ledgerReader) (ledgerContent, error) {
 			return completeLedgers(ctx, headers, read, false)
 		})...)
 	}

@@ -12,11 +12,16 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+// limitMetaMemory returns the context for a read of the meta sources.
+func (l *lease) limitMetaMemory(ctx context.Context) context.Context {
+	return datalake.WithFetchLimit(datalake.WithPacking(ctx, l.worker.memory.plainMetaBytes), l.worker.memory.metaFetchCount)
+}
+
 // fetchMeta sets Meta, which may be packed, in ledgers, which are anchored and within one checkpoint.
 // A lease that extends a short segment starts below the watermark, where no source may have the ledgers any more.
 // A follower usually does, so it asks the stores first.
 func (l *lease) fetchMeta(ctx context.Context, ledgers []chain.Ledger) (err error) {
-	ctx = datalake.WithFetchLimit(datalake.WithPacking(ctx, l.worker.memory.plainMetaBytes), l.worker.memory.metaFetchCount)
+	ctx = l.limitMetaMemory(ctx)
 	if l.Kind != protocol.LeaseFollow {
 		if err = l.node.meta.GetMeta(ctx, ledgers); err == nil || ctx.Err() != nil {
 			return err

@@ -35,8 +35,7 @@ type node struct {
 	oldestNetworkLedger atomic.Uint32
 	networkReads        *semaphore.Weighted
 	stitchedLedger      atomic.Uint32
-	// outrunTime is when another source last answered while the mirrors were silent, in Unix nanoseconds.
-	outrunTime atomic.Int64
+	fastestSource       atomic.Pointer[fastestSource]
 	// hasOnlyBackups is true while every mirror is a backup.
 	hasOnlyBackups atomic.Bool
 }

@@ -21,7 +21,7 @@ const (
 	hedgeInterval = protocol.LeaseStallTimeout / maxSilentIntervals
 	// maxSilentIntervals is the number of those after which a probe no longer awaits an optional source.
 	maxSilentIntervals = 3
-	// outrunDuration is how long the next source is asked beside the mirrors at once, after it has answered while they were silent.
+	// outrunDuration is how long a source is asked beside the mirrors at once, after it has answered while an earlier one was silent.
 	outrunDuration = 10 * hedgeInterval
 )
 
@@ -40,9 +40,9 @@ const (
 	roleOptional
 )
 
-// partSource is one way to read a part of type T: the mirrors, a clone source, the stores or the network.
+// partSource is one way to read a part of type T: the mirrors, a clone source, the stores and the network, or a meta source.
 type partSource[T any] struct {
-	name string // for roleRequired
+	name string // empty for roleMirrors
 	role sourceRole
 	// isExclusive keeps the next source from being asked before this one has failed, since their copies may differ.
 	isExclusive bool
@@ -57,9 +57,29 @@ type sourceAnswer[T any] struct {
 	err   error
 }
 
-// hasOutrun reports whether a is a good copy from a source after the mirrors, which have not answered.
+// hasOutrun reports whether a is a good copy from a source after the mirrors, while they or a source in between have not answered.
 func (a *sourceAnswer[T]) hasOutrun(mirrorIndex int, failures []error) bool {
-	return a.err == nil && a.index > mirrorIndex && failures[mirrorIndex] == nil
+	return a.err == nil && a.index > mirrorIndex && slices.Contains(failures[mirrorIndex:a.index], nil)
+}
+
+// fastestSource is the source that has last outrun another.
+type fastestSource struct {
+	name       string
+	expiryTime time.Time
+}
+
+// promoteFastest returns sources with fastest, which may be nil, directly after the mirrors, and whether it is there.
+// Each silent source before it would otherwise delay every read by hedgeInterval.
+func promoteFastest[T any](sources []partSource[T], fastest *fastestSource) (_ []partSource[T], isPromoted bool) {
+	if fastest == nil || !time.Now().Before(fastest.expiryTime) {
+		return sources, false
+	}
+	next := findMirrors(sources) + 1
+	index := slices.IndexFunc(sources, func(source partSource[T]) bool { return source.name == fastest.name })
+	if index < next {
+		return sources, false
+	}
+	return slices.Concat(sources[:next], sources[index:index+1], sources[next:index], sources[index+1:]), true
 }
 
 // isFinal reports whether a is a good copy, or an error of the mirrors' read that no other source can avoid.
@@ -75,7 +95,7 @@ func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T,
 	}
 	l := getLease(ctx)
 	deadline, mirrorIndex := getTransientDeadline(ctx), findMirrors(sources)
-	skipsDelay := time.Since(time.Unix(0, l.node.outrunTime.Load())) < outrunDuration
+	sources, skipsDelay := promoteFastest(sources, l.node.fastestSource.Load())
 	var mirrorRead sync.WaitGroup
 	defer mirrorRead.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -99,8 +119,8 @@ func readSources[T any](ctx context.Context, sources ...partSource[T]) (value T,
 		last := len(failures) - 1
 		select {
 		case answer := <-answers:
-			if answer.hasOutrun(mirrorIndex, failures) && !skipsDelay {
-				l.node.outrunTime.Store(time.Now().UnixNano())
+			if isPromoted := skipsDelay && answer.index == mirrorIndex+1; !isPromoted && answer.hasOutrun(mirrorIndex, failures) {
+				l.node.fastestSource.Store(&fastestSource{sources[answer.index].name, time.Now().Add(outrunDuration)})
 			}
 			if answer.isFinal(mirrorIndex) {
 				return answer.value, answer.err

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,8 @@ import (
 
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -149,6 +152,58 @@ func TestSilentMirrorsDelayOnlyTheFirstReadAndAreUsedAgainLater(t *testing.T) {
 		actual, _ := timeSources(ctx, newTestSource("mirror", roleMirrors, time.Second, nil), network)
 		requireEqual(t, "source", "mirror", actual)
 	})
+}
+
+func TestSilentSourcesAfterTheMirrorsDelayOnlyTheFirstRead(t *testing.T) {
+	hungMirror, missing := newTestSource("", roleMirrors, time.Hour, nil), newTestSource("", roleMirrors, 0, errTestMissing)
+	for firstDuration, mirrors := range map[time.Duration]partSource[string]{3 * hedgeInterval: hungMirror, 2 * hedgeInterval: missing} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx := newSourceTestLease(t).ctx
+			node, backup := newTestSource("node", roleRequired, time.Hour, nil), newTestSource("backup", roleRequired, time.Hour, nil)
+			for _, expected := range []time.Duration{firstDuration, 0} {
+				_, duration := timeSources(ctx, mirrors, node, backup, newTestSource("network", roleOptional, 0, nil))
+				requireEqual(t, "duration", expected, duration)
+			}
+			time.Sleep(outrunDuration)
+			actual, _ := timeSources(ctx, mirrors, newTestSource("node", roleRequired, 0, nil), newTestSource("network", roleOptional, 0, nil))
+			requireEqual(t, "source after outrunDuration", "node", actual)
+		})
+	}
+}
+
+// addLake adds a meta source with the ledgers of source, in directory.
+func (f *fixture) addLake(source *generatortest.Chain, directory string) {
+	const ledgersPerBatch = 10
+	requireNoError(f.t, lake.Generate(f.t.Context(), source.Manifest, directory, ledgersPerBatch, func(chain.Sequence) {}))
+	// Without its passphrase, only the hashes can refute the lake of another chain.
+	requireNoError(f.t, lake.WriteConfig(directory, lake.NewConfig("", ledgersPerBatch)))
+	f.settings.MetaSources = append(f.settings.MetaSources, protocol.MirrorConfig{URL: directory})
+}
+
+func TestLeasesReadHeadersAndTransactionsFromALakeOfTheirChain(t *testing.T) {
+	t.Parallel()
+	for _, hasGoodLake := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasGoodLake=", hasGoodLake), func(t *testing.T) {
+			f, directory := newFixture(t, 255), t.TempDir()
+			f.addLake(generatortest.Generate(t, 255, 1), filepath.Join(directory, "a"))
+			if hasGoodLake {
+				f.addLake(f.chain, filepath.Join(directory, "b"))
+			}
+			f.startWorker()
+			f.waitForResult(f.assignReplay(1, 255), protocol.OutcomeDone)
+			expected := f.stores[0].takeSegments()
+			f.refuseLedgerFiles(http.StatusNotFound)
+			walk := protocol.Lease{Kind: protocol.LeaseWalk, Range: chain.Range{First: 1, Last: 255}, Anchors: f.anchors[len(f.anchors)-1:]}
+			if !hasGoodLake {
+				f.waitForResult(f.assignLease(walk), protocol.OutcomeNoGoodCopy)
+				f.waitForResult(f.assignReplay(1, 255), protocol.OutcomeNoGoodCopy)
+				return
+			}
+			requireEqual(t, "walked anchors", f.anchors, f.waitForResult(f.assignLease(walk), protocol.OutcomeDone).Walk.Hashes)
+			f.waitForResult(f.assignReplay(1, 255), protocol.OutcomeDone)
+			requireEqual(t, "the segments equal those from the mirror", true, maps.EqualFunc(expected, f.stores[0].takeSegments(), bytes.Equal))
+		})
+	}
 }
 
 // refuseLedgerFiles makes the mirror answer statusCode for header and transactions files.

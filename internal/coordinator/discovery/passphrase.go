@@ -157,6 +157,9 @@ func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passp
 	if passphrase, err = client.GetPassphrase(passphraseContext); err == nil {
 		return passphrase, false, nil
 	}
+	if passphraseContext.Err() != nil && len(f.prover.anchors) > 0 { // The tip is not needed, so a silent endpoint is not asked again.
+		return "", true, err
+	}
 	ctx, cancel = context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
 	_, checkpoint, tipError := client.FetchTip(ctx, 0)

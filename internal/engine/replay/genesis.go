@@ -17,14 +17,17 @@ const (
 )
 
 // ComputeGenesisHash returns the hash of ledger 1 of the network with the given passphrase.
-func ComputeGenesisHash(passphrase string) chain.Hash {
+func ComputeGenesisHash(passphrase string) chain.Hash { return ComputeGenesis(passphrase).Hash }
+
+// ComputeGenesis returns ledger 1 of the network with the given passphrase, with its meta.
+func ComputeGenesis(passphrase string) chain.Ledger {
 	c := newCloser(Options{Passphrase: passphrase})
 	defer c.close()
 	genesis, err := c.closeGenesis(newGenesisHeader())
 	if err != nil {
 		panic(fmt.Sprintf("close genesis in memory: %v", err))
 	}
-	return genesis.Hash
+	return genesis
 }
 
 // ComputeGenesisEntry returns the xdr(LedgerEntry) of the root account, the only

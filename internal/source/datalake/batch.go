@@ -1,6 +1,7 @@
 package datalake
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,7 +28,8 @@ type batch struct {
 	sep54.Batch
 }
 
-// extractLedgers returns as many of the leading ledgers, which are anchored, as b holds, each with its record as Meta. That is at least one.
+// extractLedgers returns as many of the leading ledgers as b holds, each with its record as Meta. That is at least one.
+// A record must state the hash of its ledger, if that is anchored.
 func (b *batch) extractLedgers(ctx context.Context, ledgers []chain.Ledger) (_ []chain.Ledger, err error) {
 	if !b.Ledgers.Contains(ledgers[0].Sequence) {
 		return nil, fmt.Errorf("the batch has ledgers %s, expected ledger %d", b.Ledgers, ledgers[0].Sequence)
@@ -36,7 +38,8 @@ func (b *batch) extractLedgers(ctx context.Context, ledgers []chain.Ledger) (_ [
 	extracted := slices.Clone(ledgers[:min(len(ledgers), len(records))])
 	for index := range extracted {
 		ledger := &extracted[index]
-		if actual, _ := ledgermeta.GetLedgerHash(records[index]); actual != ledger.Hash { // The record is well-formed.
+		actual, _ := ledgermeta.GetLedgerHash(records[index]) // The record is well-formed.
+		if cmp.Or(ledger.Hash, actual) != actual {
 			return nil, fmt.Errorf("header in the meta of ledger %d: %w: expected %s, actual %s", ledger.Sequence, archive.ErrHashMismatch, ledger.Hash, actual)
 		}
 		if ledger.Meta, err = exportRecord(ctx, records[index]); err != nil {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -50,6 +52,7 @@ type member struct {
 	// isLayoutInDoubt is true after a fetch without a good copy.
 	isLayoutInDoubt atomic.Bool
 	client          atomic.Pointer[tip.Client]
+	reads           *semaphore.Weighted // of Reader.ReadMeta
 	// lowestServed and highestServed bound the ledgers that the source should have.
 	lowestServed, highestServed atomic.Uint32
 	// gapTime is when the source last could not complete a checkpoint that it had begun, or nil.

@@ -104,7 +104,7 @@ func (s *Source) Configure(settings Settings) error {
 		if err != nil {
 			return err
 		}
-		added := &member{config: config, name: name}
+		added := &member{config: config, name: name, reads: semaphore.NewWeighted(maxReads)}
 		if address := networkURLs[config.URL]; address != nil {
 			added.config.URL, added.name, added.isNetwork = address.String(), httpclient.GetOrigin(address), true
 		}

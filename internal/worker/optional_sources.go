@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"ledgersync/internal/engine/meta"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -19,16 +20,49 @@ const maxNetworkReads = 2
 // ledgerReader passes ledgers, which are within one checkpoint, to visit in ascending order. Each matches its own header.
 type ledgerReader func(ctx context.Context, ledgers chain.Range, visit func(*chain.Ledger) error) error
 
-// listRecentSources returns the source that reads ledgers with readRecentLedgers, if that can succeed.
-func listRecentSources[T any](l *lease, ledgers chain.Range, read func(context.Context, ledgerReader) (T, error)) []partSource[T] {
-	if _, storesMeta := l.node.engine.(*meta.Engine); !storesMeta {
+// listOptionalSources returns the sources whose meta may contain the headers and transactions of ledgers: the stores
+// together with the network, and then each meta source. read verifies what one of them supplies.
+func listOptionalSources[T any](
+	l *lease, ledgers chain.Range, read func(context.Context, ledgerReader) (T, error),
+) (sources []partSource[T]) {
+	if !engine.GetCapabilities(l.node.identity.Engine).Has(chain.CapabilityMeta) {
 		return nil // The stores lack the ledgers' meta, and the engine needs the mirrors' other files anyway.
 	}
-	unstitched := max(ledgers.First, l.node.getStitchedLedger()+1)
-	if unstitched <= ledgers.Last && (l.node.network.Load() == nil || uint32(unstitched) < l.node.oldestNetworkLedger.Load()) {
-		return nil
+	addSource := func(name string, reader ledgerReader) {
+		readPart := func(ctx context.Context) (T, error) { return read(ctx, reader) }
+		sources = append(sources, partSource[T]{name: name, role: roleOptional, read: readPart})
 	}
-	return []partSource[T]{{role: roleOptional, read: func(ctx context.Context) (T, error) { return read(ctx, l.readRecentLedgers) }}}
+	if l.node.mayHaveRecentLedgers(ledgers) {
+		addSource("the stores and the network", l.readRecentLedgers)
+	}
+	for _, lake := range l.node.meta.ListReaders() {
+		addSource(lake.Name, l.addGenesis(func(ctx context.Context, ledgers chain.Range, visit func(*chain.Ledger) error) error {
+			return newOriginReader(lake)(l.limitMetaMemory(ctx), ledgers, visit)
+		}))
+	}
+	return sources
+}
+
+// mayHaveRecentLedgers reports whether readRecentLedgers can succeed.
+func (n *node) mayHaveRecentLedgers(ledgers chain.Range) bool {
+	unstitched := max(ledgers.First, n.getStitchedLedger()+1)
+	return unstitched > ledgers.Last || n.network.Load() != nil && uint32(unstitched) >= n.oldestNetworkLedger.Load()
+}
+
+// addGenesis returns read with ledger 1, which follows from the passphrase and which no meta source has.
+func (l *lease) addGenesis(read ledgerReader) ledgerReader {
+	return func(ctx context.Context, ledgers chain.Range, visit func(*chain.Ledger) error) error {
+		if ledgers.First == 1 {
+			if err := visit(new(replay.ComputeGenesis(l.node.identity.Passphrase))); err != nil {
+				return err
+			}
+			ledgers.First++
+		}
+		if ledgers.First > ledgers.Last {
+			return nil
+		}
+		return read(ctx, ledgers, visit)
+	}
 }
 
 // readRecentLedgers is the ledgerReader of the node's own stores, and of the network for the ledgers that follow those.
