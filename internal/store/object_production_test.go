@@ -3,7 +3,10 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -13,6 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store"
@@ -31,13 +36,29 @@ type objectFixture struct {
 	sendEnd func(isDamaged bool)
 }
 
-// objectRandomBytes gives a bucket of 41 MiB, which passes the size that needs an object well before its end.
-const objectRandomBytes = 24 << 20
+// objectRandomBytes gives a bucket of 40 MiB, which passes the size that needs an object well before its end.
+const objectRandomBytes = 8 << 20
+
+// newPaddedBucketFile is newBucketFile with five times the content, in few records, which keeps the race detector fast.
+func newPaddedBucketFile(t *testing.T, randomBytes int) (chain.Hash, []byte) {
+	const recordRandomBytes = 1 << 10
+	var content []byte
+	random, record := rand.NewChaCha8([32]byte{}), make([]byte, 5*recordRandomBytes)
+	record[3] = byte(bucketlist.Live) // of an account, of which a store reads only the key
+	for account := range uint32(randomBytes / recordRandomBytes) {
+		binary.BigEndian.PutUint32(record[16:], account)
+		_, _ = random.Read(record[20:][:recordRandomBytes])
+		content = archive.AppendRecord(content, record)
+	}
+	var file bytes.Buffer
+	requireNoError(t, archive.WriteBucketFile(&file, bytes.NewReader(content)))
+	return sha256.Sum256(content), file.Bytes()
+}
 
 func newObjectFixture(t *testing.T, randomBytes int) *objectFixture {
 	const withheldBytes = 8
-	name, file := newBucketFile(t, randomBytes)
-	f := &objectFixture{testCluster: newCluster(t), id: segment.ObjectID{Checkpoint: 63, Hash: name.Bucket}, file: file}
+	hash, file := newPaddedBucketFile(t, randomBytes)
+	f := &objectFixture{testCluster: newCluster(t), id: segment.ObjectID{Checkpoint: 63, Hash: hash}, file: file}
 	released, end := make(chan struct{}), slices.Clone(file[len(file)-withheldBytes:])
 	f.sendEnd = func(isDamaged bool) {
 		if isDamaged {
