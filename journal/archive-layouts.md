@@ -25,6 +25,8 @@ A smaller bucket is one deflate history. Its layout has only the size, for `HEAD
 
 The price is the wait of the first request. ledgersync's own client gives up after 10 s, so for the largest buckets its first attempts fail while the measurement continues.
 
+One run on a busy machine, for a bucket of 283 MB whose file has 134 MB (measured): the first `HEAD` took 0.67 s, and one at another store 2 ms. A `GET` began after 23 ms and took 1.7 s, and ranges of up to 1 MB took 19 to 30 ms.
+
 ## A wrong hash
 
 Stores check only the page checksums of an upload, which hold if the content was wrong before it was written. A read that hashed such an object failed, but repaired nothing.

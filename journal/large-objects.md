@@ -67,8 +67,10 @@ One store was in a network namespace, behind a link that `tc` limited to 40 Mbit
 | The pipeline and the race | 55 | |
 | And the backlog | 28, 59 | 38 |
 | And no moves at the end | 17, 31, 42 | 50, 46, 59 |
+| And the release of a lost copy, the writer that does not wait, and a race of loads over a slow link | **21, 14, 17** | **29, 29, 35** |
 
-In the right column, a load over a slow link looked like one from a slow mirror, and was usually not raced.
+In the right column, a load over a slow link looked like one from a slow mirror, and until the last row was usually not raced.
+One checked run on that chain killed two stores and two workers and paused a store, with slow and faulty mirrors. It found no violation. No clone was run with a slow store.
 
 ## Wrong guesses
 

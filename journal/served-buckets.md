@@ -95,6 +95,6 @@ Those five corrections were not measured on separate machines when this was writ
 
 ## Not built
 
-- Encoding and copying an object while its bucket arrives. The copy still starts after the load.
+- Encoding and copying an object while its bucket arrives. [Large objects](large-objects.md) did that later.
 - Dividing a hot bucket's lookups by key range. Each store would need the whole bucket to check its hash, and workers already move to the second store under overload.
 - Hedging a piece that the slowest mirror serves. With the standard mirrors, one such piece stalled each fetch of 0.5 GB for 0.8 to 1.2 s, one to three times.
