@@ -56,6 +56,7 @@ func TestLongBacklogOfDigestsIsSentToAFewStores(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		const count = 3 * maxDirectDigests
 		n, stores := newTestNode(t, receiverStoreCount+3)
+		time.Sleep(lateDuration) // Once all are connected, the receivers are the first by name.
 		receipts := listReceipts(0, count)
 		upload(receipts[:count], stores[0], stores[1])
 		n.waitForWatermark(receipts[count-1].Range.Last)

@@ -107,7 +107,7 @@ func (s *storeSet) selectDigestReceivers() {
 		if !session.member.isWorking() {
 			return -1
 		}
-		return max(session.digests.sentCount, session.digests.reportedCount)
+		return max(session.digests.sentCount, session.digests.reportedCount, maxDirectDigests) // Every store is sent that many.
 	}
 	slices.SortFunc(sessions, func(a, b *storeSession) int {
 		return cmp.Or(cmp.Compare(computeRank(b), computeRank(a)), cmp.Compare(a.address.Name, b.address.Name))
