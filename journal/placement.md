@@ -125,3 +125,8 @@ A second model read that change and found no defect. A store that can never get 
 Commit 11bfcb43 counted all segments again at each change of the groups, on the theory that a group's kind changes the count. The count does not read the kind. The cause was that a segment whose move was given up returned to the group
 that holds it without being counted again, which also happens without a change of the groups. The random test now compares the counts with a full scan after each step, and failed for 22 of 100 seeds with that commit.
 Every change of a segment's group now marks it, and the scan of all segments is gone.
+
+## A drained store that still voted
+
+`TestStoresAreAddedDrainedAndReplacedWithoutDowntime` lost its quorum in one run on a loaded machine. It had stopped a drained store once status omitted it, and then killed another. The drained one was still a voter, and the raft leader.
+Status omitted a store from the commit of its removal on, and a drain of a few small segments can end before the votes have moved. It now lists a connected store as draining until it is in neither list of voters.

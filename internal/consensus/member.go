@@ -266,7 +266,7 @@ func (m *Member) Update(ctx context.Context, change func(*protocol.Record) error
 				return nil, err
 			}
 			// A removed store may be stopped once Update returns, so no cold start may still need it.
-			if proposal == nil && !base.hasRemovedVoter() {
+			if proposal == nil && len(base.listRemovedVoters()) == 0 {
 				return &base.Record, nil
 			}
 			if proposal != nil {

@@ -124,9 +124,14 @@ func (s *State) mayHoldLaterState(store protocol.StoreMember) bool {
 	return store.State != protocol.MemberRemoved && !slices.Contains(s.ForgottenStores, store.Name)
 }
 
-// hasRemovedVoter reports whether a cold start from s would still wait for a removed store.
-func (s *State) hasRemovedVoter() bool {
-	return slices.ContainsFunc(slices.Concat(s.Voters, s.PreviousVoters), func(voter Node) bool { return !s.admits(voter.memberKey) })
+// listRemovedVoters returns the names of the removed stores that a quorum or a cold start from s may still need.
+func (s *State) listRemovedVoters() (names []string) {
+	for _, voter := range slices.Concat(s.Voters, s.PreviousVoters) {
+		if !s.admits(voter.memberKey) && !slices.Contains(names, voter.Name) {
+			names = append(names, voter.Name)
+		}
+	}
+	return names
 }
 
 // lineage is the part of a Record that never changes once it is set.

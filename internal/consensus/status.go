@@ -19,6 +19,8 @@ type Status struct {
 	// RaftLeader and Voters name members with their roles, such as "store s1".
 	RaftLeader string
 	Voters     []string
+	// RemovedVoters names the stores that Record has removed, but that have not given up their votes yet.
+	RemovedVoters []string
 	// VoterZones has the zone of each voter, in no order.
 	VoterZones []string
 	// Coordinators lists those that have a raft node.
@@ -42,6 +44,7 @@ func (m *machine) buildStatus() Status {
 	status.Generation = state.Position.Generation
 	status.RaftTerm = state.Position.Term
 	status.Voters = formatMembers(listKeys(state.Voters))
+	status.RemovedVoters = state.listRemovedVoters()
 	for _, voter := range state.Voters {
 		status.VoterZones = append(status.VoterZones, voter.Zone)
 	}

@@ -171,6 +171,8 @@ func (l *leader) updateRecord() error {
 		return consensus.ErrSuperseded
 	}
 	l.record = record
+	status, _ := l.member.GetStatus() // It is at least as new as record.
+	l.stores.removedVoters = status.RemovedVoters
 	// A cold start can raise the watermark within a term.
 	if err := l.prefix.raiseFloor(l.getSettled()); err != nil {
 		return err

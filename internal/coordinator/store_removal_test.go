@@ -185,3 +185,27 @@ func TestDrainedNameIsReusedOnlyByCommand(t *testing.T) {
 		n.waitForMembers("store-a", "store-b", "store-c")
 	})
 }
+
+// The drained store and the coordinator commit the removal. The change of the voters also needs the other store, whose record is stuck.
+func TestStatusListsADrainedStoreWhileItVotes(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 2)
+		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 1}}))
+		upload(listReceipts(0, 1), stores[0])
+		n.waitForWatermark(127)
+		time.Sleep(lateDuration)
+		stores[0].update(func() { stores[0].isRecordStuck = true })
+		requireNoError(t, n.drainStore("store-b"))
+		testutil.WaitUntil(t, "the removal is proposed", func() bool { return !new(stores[1].getRecord()).IsMember("store-b") })
+		time.Sleep(2 * protocol.HeartbeatInterval)
+		status := n.waitForStatus("a status", func(*protocol.Status) bool { return true })
+		if len(status.Stores) != 2 {
+			t.Fatalf("expected store-b among the stores, actual %+v", status.Stores)
+		}
+		stores[0].update(func() { stores[0].isRecordStuck = false })
+		status = n.waitForStatus("store-b is not listed", func(status *protocol.Status) bool { return len(status.Stores) == 1 })
+		if slices.Contains(status.Voters, "store store-b") {
+			t.Fatalf("expected no vote of store-b, actual %v", status.Voters)
+		}
+	})
+}

@@ -307,7 +307,7 @@ func (s *storeSet) buildNonMemberCommand(name string) *protocol.StoreCommand {
 	case s.mayHoldLastCopies(name):
 		command.Waiting = describeNeededStore(name)
 	case s.condition != nil: // The leader has compared the first inventories.
-		command.Drained = recorded.State == protocol.MemberRemoved
+		command.Drained = recorded.State == protocol.MemberRemoved && !slices.Contains(s.removedVoters, name)
 	}
 	return command
 }

@@ -35,6 +35,8 @@ type storeSet struct {
 	members map[string]*member
 	// sessions also holds those of the stores that are not members.
 	sessions map[string]*storeSession
+	// removedVoters is consensus.Status.RemovedVoters. Those stores may not be stopped yet.
+	removedVoters []string
 	// settled holds the ends of the ledgers that the record has settled above its watermark, in ascending order.
 	settled []chain.Watermark
 	// condition is protocol.StoreCommand.Condition, or nil. It is replaced, never modified.
@@ -279,7 +281,7 @@ func (s *storeSet) blameLostSegments(now time.Time) {
 	}
 }
 
-// listStatus returns the members by name, and then the connected stores that were never added.
+// listStatus returns the members by name, the removed stores that still vote, and then the connected stores that were never added.
 func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		store := s.members[name]
@@ -289,6 +291,13 @@ func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
 			DiskFull: store.DiskFull && !store.isDiskBlocked, DiskBlocked: store.isDiskBlocked,
 			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		})
+	}
+	for _, name := range s.removedVoters {
+		if session := s.sessions[name]; session != nil && s.members[name] == nil {
+			list = append(list, protocol.StoreStatus{
+				Name: name, Address: session.address.Address, Zone: session.zone, Version: session.build, Connected: true, Draining: true,
+			})
+		}
 	}
 	for _, session := range s.listWaiting() {
 		list = append(list, protocol.StoreStatus{
