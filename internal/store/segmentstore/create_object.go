@@ -29,7 +29,7 @@ func (s *Store) ReceiveObject(id segment.ObjectID, expectedBytes int64, source i
 
 // addObject calls write, which passes its bytes to admission before it writes their pages to object.
 func (s *Store) addObject(
-	id segment.ObjectID, expectedBytes int64, isFollowed bool, write func(admission, object io.Writer) error,
+	id segment.ObjectID, expectedBytes int64, isEncodedHere bool, write func(admission, object io.Writer) error,
 ) (err error) {
 	space, err := s.reserveSpace(expectedBytes)
 	if err != nil {
@@ -49,7 +49,7 @@ func (s *Store) addObject(
 	}
 	defer file.Close() // Sync has reported any write error
 	output, followedPath := vfs.NewUncachedWriter(file), ""
-	if isFollowed { // Its copies read it from the page cache.
+	if isEncodedHere { // Its copies read it from the page cache.
 		output, followedPath = file, path
 	}
 	writer := startObjectWriter(space, id, 0, output, followedPath)
@@ -64,7 +64,7 @@ func (s *Store) addObject(
 	if err := file.Sync(); err != nil {
 		return diskError{err}
 	}
-	return s.publishObject(path, added)
+	return s.publishTransfer(path, added, isEncodedHere)
 }
 
 // ObjectFile is the file of an object, whose segment need not be held. Its pages are not verified.

@@ -77,7 +77,7 @@ func (s *Store) putObject(added objectFile, offset int64, source io.Reader, need
 	}
 	err = s.receiveObject(path, added, offset, io.LimitReader(source, added.sizeBytes-offset), space, needsProof)
 	if err == nil {
-		err = s.publishObject(path, added)
+		err = s.publishTransfer(path, added, needsProof)
 	}
 	if err != nil && (isBusy || IsWriteFailure(err) || errors.Is(err, segment.ErrCorrupt)) {
 		_ = s.options.FS.Remove(path) // otherwise it is removed as an orphan
@@ -144,6 +144,15 @@ func copyAndProveObject(output io.Writer, rest io.Reader, id segment.ObjectID, p
 		return proofError
 	}
 	return err
+}
+
+// publishTransfer is publishObject, except that an object without a proof of its hash never replaces an intact one, which may be stitched.
+func (s *Store) publishTransfer(path string, added objectFile, isProven bool) error {
+	if isRedundant := !isProven && s.GetObjectSize(added.id) > 0 && s.HoldsObject(added.id); isRedundant {
+		_ = s.options.FS.Remove(path) // otherwise it is removed as an orphan
+		return nil
+	}
+	return s.publishObject(path, added)
 }
 
 // publishObject renames the synced file at path to its final name, and replaces any earlier copy.

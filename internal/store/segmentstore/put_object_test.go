@@ -1,0 +1,60 @@
+package segmentstore
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/wire/protocol"
+)
+
+// A worker may upload under any ID, and a store checks only the page checksums.
+func TestUnprovenTransferReplacesOnlyADamagedObject(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
+	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
+	fileSystem := memfs.New()
+	s := openTestStore(t, fileSystem, protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64})
+	for id, object := range objects {
+		var other bytes.Buffer
+		requireNoError(t, segment.WriteObject(&other, id, func(file io.Writer) error {
+			return segment.EncodeFile(file, bytes.NewReader([]byte("\x80\x00\x00\x04abcd")))
+		}))
+		requireObject := func(event string) {
+			t.Helper()
+			if err := s.readObject(id, func(stored, _ *io.SectionReader) error { return segment.CheckObject(id, stored) }); err != nil {
+				t.Fatalf("after %s: expected the object with its hash, actual %v", event, err)
+			}
+		}
+		// This transfer starts before the store has the object, and ends last.
+		delayedInput, delayedOutput := io.Pipe()
+		delayedResult := make(chan error, 1)
+		go func() { delayedResult <- s.PutTrustedObject(id, 0, int64(other.Len()), delayedInput) }()
+		_, err := delayedOutput.Write(other.Bytes()[:1])
+		requireNoError(t, err)
+
+		requireNoError(t, s.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		requireNoError(t, s.Put(bytes.NewReader(file), 0))
+		requireNoError(t, s.PutTrustedObject(id, 0, int64(other.Len()), bytes.NewReader(other.Bytes())))
+		requireObject("an upload")
+		requireNoError(t, s.ReceiveObject(id, 0, bytes.NewReader(other.Bytes())))
+		requireObject("a copy from a peer")
+		_, err = delayedOutput.Write(other.Bytes()[1:])
+		requireNoError(t, err)
+		requireNoError(t, <-delayedResult)
+		requireObject("a delayed upload")
+		if names, _ := fileSystem.List(s.getObjectPath("")); len(names) != 1 {
+			t.Errorf("expected only the file of the object, actual %v", names)
+		}
+
+		stored, err := fileSystem.OpenReadWrite(s.getObjectPath(objectFile{id, int64(len(object))}.getName(objectSuffix)))
+		requireNoError(t, err)
+		_, err = stored.WriteAt([]byte{^object[1000]}, 1000)
+		requireNoError(t, err)
+		requireNoError(t, stored.Close())
+		requireNoError(t, s.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		requireObject("a repair")
+	}
+}
