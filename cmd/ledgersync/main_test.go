@@ -108,12 +108,21 @@ func startCommand(t *testing.T, arguments ...string) *commandProcess {
 // startCommandWithFile gives the command file, unless it is nil, as descriptor 3.
 func startCommandWithFile(t *testing.T, file *os.File, arguments ...string) *commandProcess {
 	t.Helper()
+	return startProgram(t, file, nil, os.Args[0], arguments...)
+}
+
+// startProgram is startCommandWithFile for any program. configure may be nil.
+func startProgram(t *testing.T, file *os.File, configure func(*exec.Cmd), program string, arguments ...string) *commandProcess {
+	t.Helper()
 	// The process has no deadline: a node may serve parallel subtests, which wait for other tests for any time.
 	ctx, cancel := context.WithCancel(context.Background())
-	process := &commandProcess{Cmd: exec.CommandContext(ctx, os.Args[0], arguments...), exited: make(chan struct{}), interrupt: cancel}
+	process := &commandProcess{Cmd: exec.CommandContext(ctx, program, arguments...), exited: make(chan struct{}), interrupt: cancel}
 	process.Stdout, process.Stderr, process.WaitDelay = &process.output, &process.output, 20*time.Second
 	process.ExtraFiles = []*os.File{file}
 	process.Cancel = func() error { return process.Process.Signal(os.Interrupt) }
+	if configure != nil {
+		configure(process.Cmd)
+	}
 	if err := process.Start(); err != nil {
 		t.Fatal(err)
 	}

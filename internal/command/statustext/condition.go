@@ -37,10 +37,10 @@ func formatLag(status *protocol.Status) string {
 }
 
 func formatSyncedLedger(status *protocol.Status) string {
-	if status.SyncedLedger == nil {
+	if len(status.UnavailableRanges) > 0 {
 		return "none, while ledgers below the watermark have no copy"
 	}
-	return fmt.Sprint(*status.SyncedLedger)
+	return fmt.Sprint(status.Watermark)
 }
 
 func formatSettings(settings protocol.SettingsStatus) string {

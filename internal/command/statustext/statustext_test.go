@@ -10,9 +10,9 @@ import (
 )
 
 func TestStatusSeparatesTheWatermarkFromTheSyncedLedger(t *testing.T) {
-	for expected, syncedLedger := range map[string]*chain.Sequence{"255": new(chain.Sequence(255)), "none": nil} {
+	for expected, gaps := range map[string][]chain.Range{"255": nil, "none": {{First: 1, Last: 63}}} {
 		var actual strings.Builder
-		err := WriteStatus(&actual, &protocol.Status{Watermark: 255, SyncedLedger: syncedLedger, Voters: []string{"coordinator c", "store s"}})
+		err := WriteStatus(&actual, &protocol.Status{Watermark: 255, UnavailableRanges: gaps, Voters: []string{"coordinator c", "store s"}})
 		pattern := regexp.MustCompile(`(?s)voters +coordinator c, store s\n.*watermark +255 .*synced ledger +` + expected)
 		if err != nil || !pattern.MatchString(actual.String()) {
 			t.Errorf("expected %s, actual error %v and:\n%s", pattern, err, &actual)
