@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
 )
 
@@ -53,6 +54,9 @@ func logHangups() {
 func subscribeToHangups() <-chan os.Signal {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGHUP)
+	if cluster.IsSupervised() {
+		signal.Notify(signals, cluster.ReloadSignal)
+	}
 	return signals
 }
 

@@ -95,7 +95,9 @@ func runDigest(command *cobra.Command, flags *digestFlags) error {
 }
 
 // waitForHeader repeats the request while sequence is above the watermark, until timeout has passed.
-func waitForHeader(ctx context.Context, client *nodeclient.Client, sequence chain.Sequence, timeout time.Duration) (nodeclient.Header, error) {
+func waitForHeader(
+	ctx context.Context, client *nodeclient.Client, sequence chain.Sequence, timeout time.Duration,
+) (nodeclient.Header, error) {
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {

@@ -93,11 +93,12 @@ func TestMonitoringFilesMatchTheMetricsOfACluster(t *testing.T) {
 	})
 }
 
-// startPrometheus scrapes the URL of each role, and returns the URL of the server.
+// startPrometheus scrapes the URL of each role, without a node_id and with "second", and returns the URL of the server.
 func startPrometheus(t *testing.T, urls map[string]string) string {
 	configuration := "global: {scrape_interval: 1s}\nscrape_configs:\n"
 	for role, baseURL := range urls {
-		configuration += fmt.Sprintf("  - {job_name: ledgersync-%s, static_configs: [{targets: [%q]}]}\n", role, strings.TrimPrefix(baseURL, "http://"))
+		const job = "  - {job_name: ledgersync-%s, static_configs: [{targets: [%q]}, {targets: [%[2]q], labels: {node_id: second}}]}\n"
+		configuration += fmt.Sprintf(job, role, strings.TrimPrefix(baseURL, "http://"))
 	}
 	command := exec.CommandContext(t.Context(), testutil.FindTool(t, "prometheus"), "--config.file", writeTestFile(t, "prometheus.yaml", configuration),
 		"--storage.tsdb.path", t.TempDir(), "--web.listen-address", "127.0.0.1:0")
@@ -114,7 +115,7 @@ func startPrometheus(t *testing.T, urls map[string]string) string {
 	return "http://" + match[1]
 }
 
-// requireDashboardResults waits until each query of the dashboard has series with the labels of its legend.
+// requireDashboardResults waits until each query of the dashboard has series with the labels of its legend, and only of the selected node.
 func requireDashboardResults(t *testing.T, prometheusURL string) {
 	var dashboard struct {
 		Panels []struct {
@@ -126,24 +127,38 @@ func requireDashboardResults(t *testing.T, prometheusURL string) {
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			queryCount++
-			var reply struct {
-				Data struct {
-					Result []struct{ Metric map[string]string }
+			for _, nodeID := range []string{"", "second"} {
+				var series []prometheusSeries
+				testutil.WaitUntilWithin(t, testTimeout, "a result of "+target.Expr, func() bool {
+					series, _ = queryPrometheus(t, prometheusURL, target.Expr, nodeID)
+					return len(series) > 0
+				})
+				if label, isLabel := strings.CutPrefix(strings.TrimSuffix(target.LegendFormat, "}}"), "{{"); isLabel && series[0].Metric[label] == "" {
+					t.Errorf("%s: expected the label %s, actual %v", target.Expr, label, series[0].Metric)
 				}
 			}
-			testutil.WaitUntilWithin(t, testTimeout, "a result of "+target.Expr, func() bool {
-				statusCode, body := fetchURL(t, prometheusURL+"/api/v1/query?query="+url.QueryEscape(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")))
-				if statusCode == http.StatusBadRequest {
-					t.Fatalf("%s: %s", target.Expr, body)
-				}
-				return json.Unmarshal([]byte(body), &reply) == nil && len(reply.Data.Result) > 0
-			})
-			if label, isLabel := strings.CutPrefix(strings.TrimSuffix(target.LegendFormat, "}}"), "{{"); isLabel && reply.Data.Result[0].Metric[label] == "" {
-				t.Errorf("%s: expected the label %s, actual %v", target.Expr, label, reply.Data.Result[0].Metric)
+			if series, err := queryPrometheus(t, prometheusURL, target.Expr, "third"); len(series) > 0 || err != nil {
+				t.Errorf("%s: expected no series of other nodes, actual %v, %v", target.Expr, series, err)
 			}
 		}
 	}
 	if queryCount == 0 {
 		t.Error("expected queries in the dashboard")
 	}
+}
+
+type prometheusSeries struct{ Metric map[string]string }
+
+// queryPrometheus evaluates an expression of the dashboard with nodeID selected. It returns an error while the server starts.
+func queryPrometheus(t *testing.T, prometheusURL, expression, nodeID string) ([]prometheusSeries, error) {
+	expression = strings.NewReplacer("$__rate_interval", "1m", "$node_id", nodeID).Replace(expression)
+	statusCode, body := fetchURL(t, prometheusURL+"/api/v1/query?query="+url.QueryEscape(expression))
+	if statusCode == http.StatusBadRequest {
+		t.Fatalf("%s: %s", expression, body)
+	}
+	var reply struct {
+		Data struct{ Result []prometheusSeries }
+	}
+	err := json.Unmarshal([]byte(body), &reply)
+	return reply.Data.Result, err
 }

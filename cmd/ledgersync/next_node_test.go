@@ -347,8 +347,8 @@ func (p *switchPoller) readStream(lastEventID *string) error {
 			Sequence    uint32
 			PagingToken string `json:"paging_token"`
 		}
-		if data, isData := strings.CutPrefix(lines.Text(), "data: "); !isData || json.Unmarshal([]byte(data), &ledger) != nil || ledger.Sequence == 0 {
-			continue
+		if err := json.Unmarshal([]byte(strings.TrimPrefix(lines.Text(), "data: ")), &ledger); err != nil {
+			continue // another field, "hello", or the end of a broken connection
 		}
 		if expected := p.streamedLedger.Add(1); ledger.Sequence != expected {
 			return fmt.Errorf("stream: expected ledger %d, actual %d", expected, ledger.Sequence)
@@ -393,5 +393,6 @@ func (p *switchPoller) requireCompleteRecord() {
 	if len(actualIDs) == 0 || len(actualIDs) > len(p.eventIDs) || !slices.Equal(p.eventIDs[:len(actualIDs)], actualIDs) {
 		p.t.Errorf("events: expected a prefix of %v, actual %v", p.eventIDs, actualIDs)
 	}
-	p.t.Logf("ledgers %d to %d: %d movements, %d events, %d refusals", p.firstLedger, last, len(actualRows), len(actualIDs), p.refusalCount.Load())
+	p.t.Logf("ledgers %d to %d: %d movements, %d events, %d refusals",
+		p.firstLedger, last, len(actualRows), len(actualIDs), p.refusalCount.Load())
 }

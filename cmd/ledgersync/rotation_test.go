@@ -33,6 +33,9 @@ type queryLoad struct {
 	token        string
 	successCount atomic.Int64
 	stop         func()
+	// allowsUnavailable makes status 503 count in unavailableCount instead.
+	allowsUnavailable bool
+	unavailableCount  atomic.Int64
 }
 
 // startQueryLoad reads ledgers up to lastLedger and the watermark, which needs a quorum.
@@ -75,7 +78,9 @@ func (l *queryLoad) sendRequest(client *http.Client, index int, path string) err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusServiceUnavailable && l.allowsUnavailable {
+		l.unavailableCount.Add(1)
+	} else if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s: status %d, %s", request.URL, response.StatusCode, body)
 	}
 	return err
@@ -85,6 +90,12 @@ func (l *queryLoad) setTargets(token string, urls ...string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.token, l.urls = token, urls
+}
+
+func (l *queryLoad) allowUnavailable(isAllowed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.allowsUnavailable = isAllowed
 }
 
 // waitForRequests returns once the present state has been under load.

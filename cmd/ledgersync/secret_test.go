@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -37,33 +36,35 @@ type restartableCluster struct {
 }
 
 func startRestartableCluster(t *testing.T, source *generatortest.Chain) *restartableCluster {
+	c := launchRestartableCluster(t, source, source.ArchiveDirectory)
+	c.waitForCluster()
+	return c
+}
+
+// launchRestartableCluster does not wait for the sync.
+func launchRestartableCluster(t *testing.T, source *generatortest.Chain, mirror string, storeFlags ...string) *restartableCluster {
 	c := &restartableCluster{t: t, directory: t.TempDir()}
 	c.configPath = filepath.Join(c.directory, config.FileName)
 	newMember := func(arguments ...string) *restartableProcess {
-		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		requireNoError(t, err)
-		defer listener.Close()
-		socket, err := listener.File()
-		requireNoError(t, err)
-		t.Cleanup(func() { socket.Close() })
+		socket, address := openInheritableSocket(t)
 		arguments = append(arguments, "--data", t.TempDir(), "--internal-listen", "fd://3")
-		return &restartableProcess{arguments: arguments, secretName: config.SecretFileName, socket: socket, address: listener.Addr().String()}
+		return &restartableProcess{arguments: arguments, secretName: config.SecretFileName, socket: socket, address: address}
 	}
 	var addresses []string
 	for index := range 3 {
 		c.coordinators = append(c.coordinators, newMember("coordinator", "--index", fmt.Sprint(index)))
-		c.stores = append(c.stores, newMember("store", "--name", config.GetStoreName(index), "--listen", "127.0.0.1:0"))
+		storeArguments := append([]string{"store", "--name", config.GetStoreName(index), "--listen", "127.0.0.1:0"}, storeFlags...)
+		c.stores = append(c.stores, newMember(storeArguments...))
 		addresses = append(addresses, c.coordinators[index].address)
 	}
 	for range 2 {
 		c.workers = append(c.workers, &restartableProcess{arguments: []string{"worker"}, secretName: config.WorkerSecretFileName})
 	}
 	startCommand(t, "init", "--output", c.directory, "--coordinator-addresses", strings.Join(addresses, ","), "--stores", "3",
-		"--segment-ledgers", "64", "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess)
+		"--segment-ledgers", "64", "--mirror", mirror, "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess)
 	for _, process := range slices.Concat(c.coordinators, c.stores, c.workers) {
 		c.startProcess(process)
 	}
-	c.waitForCluster()
 	return c
 }
 

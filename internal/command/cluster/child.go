@@ -21,6 +21,9 @@ const (
 	livenessDescriptor = 3
 	// queryDescriptor is the listening socket that the stores share.
 	queryDescriptor = 4
+
+	// ReloadSignal is a supervisor's SIGHUP. Its default action is none, so it cannot end a child that has no handler yet.
+	ReloadSignal = syscall.SIGWINCH
 )
 
 // IsSupervised reports whether a supervisor has started this process.

@@ -150,13 +150,13 @@ func (c *Cluster) ListProcesses(role string) []*Process {
 	return slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return process.Role != role })
 }
 
-// ForwardToStores sends each of signals to the running stores, until Stop.
+// ForwardToStores sends ReloadSignal to the running stores for each of signals, until Stop.
 func (c *Cluster) ForwardToStores(signals <-chan os.Signal) {
 	for {
 		select {
-		case signal := <-signals:
+		case <-signals:
 			for _, store := range c.ListProcesses(RoleStore) {
-				_ = store.SendSignal(signal) // A store that is not running reads its files when it starts.
+				_ = store.SendSignal(ReloadSignal) // A store that is not running reads its files when it starts.
 			}
 		case <-c.stopped:
 			return

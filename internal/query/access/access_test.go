@@ -79,7 +79,10 @@ func TestBareTokenHasEveryScope(t *testing.T) {
 }
 
 func TestRemnantOfANamedFileIsNoBareToken(t *testing.T) {
-	for _, content := range []string{"[[token]]", "[[token", "[token]", "# the teams", "#", "token = []"} {
+	for _, content := range []string{
+		"[[token]]", "[[token", "[token]", "# the teams", "#", "token = []",
+		"[[Token]]", "#[[token]]", "#revoked", "#3f9c0a", "#YWJj+/==",
+	} {
 		if tokens, err := ParseTokens([]byte(content), nil); err == nil && tokens.GetCount() > 0 {
 			t.Errorf("%q: expected no token", content)
 		}

@@ -22,8 +22,9 @@ const DefaultTokenName = "default"
 
 var (
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9._@-]{1,64}$`)
-	// tomlLinePattern matches what remains of a file of named tokens with one line. As a bare token it would be easy to guess.
-	tomlLinePattern = regexp.MustCompile(`^(\[+\s*token|token\s*=\s*\[|#$|#.*\s)`)
+	// tomlLinePattern matches a comment, a token that was commented out, and what remains of a file of named tokens with
+	// one line. As a bare token each would be easy to guess. A password that starts with # has other symbols too.
+	tomlLinePattern = regexp.MustCompile(`(?i)^(\[+\s*token|token\s*=\s*\[|#[\w.~+/=\[\]-]*$|#.*\s)`)
 )
 
 // tokenEntry is one [[token]] table.
