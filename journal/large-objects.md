@@ -72,6 +72,11 @@ One store was in a network namespace, behind a link that `tc` limited to 40 Mbit
 In the right column, a load over a slow link looked like one from a slow mirror, and until the last row was usually not raced.
 One checked run on that chain killed two stores and two workers and paused a store, with slow and faulty mirrors. It found no violation. No clone was run with a slow store.
 
+## On 175 workers
+
+One run of commit ee3050f5, measured. The object of 3.2 GB was on both its stores after 31 s, and each of the four largest within 0.2 s of its load. Workers waited for uploads for under 1% of their time, against 9% before.
+No rival won a race, so that path has run only in the emulation. The sync still took 103 s, because other loads waited for the mirrors and half of the workers closed their first ledger only after 48 s.
+
 ## Wrong guesses
 
 - **That the copy which loses a race should finish,** since the leader moves the segment to that store anyway. The move started beside it, and both took the slow link. The worker now releases it.
