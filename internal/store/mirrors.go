@@ -89,6 +89,7 @@ func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, isUnpro
 	defer abort(nil)
 	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, IsUnproven: isUnproven}
 	request.WrapBody = func(body io.Reader) io.Reader { return bucketcache.MeterSource(ctx, body) }
+	request.IsUrgent = func() bool { return bucketcache.IsUrgent(ctx) }
 	_, err := m.pool.Load().Fetch(ctx, request, func(content io.Reader) error {
 		err := consume(content)
 		if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); isDiskError {

@@ -60,7 +60,7 @@ func (p *prefetcher) prepareAhead(ctx context.Context) (checkpointCount int) {
 // arrived. It returns nil if that has failed or is beyond the lease, or if ctx ends first.
 func (p *prefetcher) waitForCheckpoint(ctx context.Context, index int) *prefetchedCheckpoint {
 	p.dropAbove(chain.Sequence(p.lease.last.Load()))
-	p.fillWindow(index + initialWindow)
+	p.fillWindow(index + minWindow) // More would take a full mirror from the loads that the lease waits for.
 	if index >= len(p.window) {
 		return nil
 	}

@@ -26,6 +26,8 @@ type Request struct {
 	IsUnproven bool
 	// WrapBody, if not nil, is applied to the bytes of each copy before they are inflated for verify.
 	WrapBody func(io.Reader) io.Reader
+	// IsUrgent, if not nil, reports whether many processes wait for the bucket. It must not block.
+	IsUrgent func() bool
 }
 
 // fetch is the state of one call that reads one file.

@@ -25,6 +25,9 @@ const (
 	// last readAheadHorizon. A slow piece then delays nothing, if Config.ReadAheadBytes allows as many.
 	readAheadHorizon   = stallTimeout / 10
 	minReadAheadPieces = 16
+	// urgentPieceCount pieces of an urgent file are in flight however slowly they arrive. A full
+	// mirror divides its bandwidth by connection, and every worker has several; see journal/first-loads.md.
+	urgentPieceCount = 24
 )
 
 var (
@@ -122,7 +125,11 @@ func (s *stripe) hasSeveralSources() bool {
 }
 
 func (s *stripe) fillWindow() {
-	for s.nextOffset < s.fileBytes && len(s.pending) <= len(s.consumeTimes) {
+	pieceCount := len(s.consumeTimes) + 1
+	if isUrgent := s.parent.IsUrgent; isUrgent != nil && isUrgent() {
+		pieceCount = max(pieceCount, urgentPieceCount)
+	}
+	for s.nextOffset < s.fileBytes && len(s.pending) < pieceCount {
 		next := &piece{stripe: s, first: s.nextOffset, done: make(chan struct{}), isReadAhead: len(s.pending) > 0}
 		if next.isReadAhead && !s.parent.pool.readAheadSlots.TryAcquire(1) {
 			return

@@ -2,12 +2,16 @@ package mirror_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
@@ -128,4 +132,26 @@ func (w *abortingWriter) Write(data []byte) (int, error) {
 		panic(http.ErrAbortHandler)
 	}
 	return w.ResponseWriter.Write(data)
+}
+
+func TestUrgentBucketHasManyPiecesInFlightFromSlowMirrors(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, func(t *bubble.T) {
+		const pieceCount, pieceTime = 12, 2 * time.Second
+		bucket := newTestBucket(t, pieceCount<<20)
+		serve := func(writer http.ResponseWriter, request *http.Request) {
+			time.Sleep(pieceTime)
+			bucket.serve(writer, request)
+		}
+		pool, startTime := newPool(t, newConfig(startServer(t, serve), startServer(t, serve))), time.Now()
+		request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: sha256.Sum256(bucket.content)}}
+		request.IsUrgent = func() bool { return true }
+		_, err := pool.Fetch(t.Context(), request, func(content io.Reader) error {
+			_, err := io.Copy(io.Discard, content)
+			return err
+		})
+		if requireNoError(t, err); time.Since(startTime) > 4*pieceTime {
+			t.Errorf("time for %d pieces of %v each: expected at most %v, actual %v", pieceCount, pieceTime, 4*pieceTime, time.Since(startTime))
+		}
+	})
 }
