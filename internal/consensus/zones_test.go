@@ -114,28 +114,33 @@ func TestVotersReplaceASilentLeaderWithoutASplitVote(t *testing.T) {
 	})
 }
 
-// The old disks do not know that the store has returned, so they do not require it.
+// rollBackBesideForgottenMember lets the killed member name return after it is forgotten, and rolls all others back to before its
+// return. Their disks do not require it, but it runs, behind links with delay.
+func (c *testCluster) rollBackBesideForgottenMember(name string, delay time.Duration) {
+	others := c.listOthers(name)
+	time.Sleep(2 * absenceTimeout)
+	oldDisks := map[string]State{}
+	for _, other := range others {
+		oldDisks[other] = c.hosts[other].readDisk()
+	}
+	c.start(name)
+	c.setWatermark("c0", 9)
+	c.expectWatermark(9, 10*time.Second, name)
+	c.kill(others...)
+	for other, state := range oldDisks {
+		c.hosts[other].writeDisk(state)
+	}
+	c.network.AddDelay([]string{name}, others, delay)
+	c.start(others...)
+	c.expectWatermark(9, 10*time.Second, c.listAll()...)
+}
+
 func TestColdStartHearsARunningStoreThatOldDisksHaveForgotten(t *testing.T) {
 	for _, delay := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
 		runCluster(t, 4, 1, func(c *testCluster) {
-			others := c.listOthers("s3")
 			c.kill("s3")
 			c.mustUpdate("c0", func(record *protocol.Record) { record.FindStore("s3").IsReplaced = true })
-			time.Sleep(2 * absenceTimeout)
-			oldDisks := map[string]State{}
-			for _, name := range others {
-				oldDisks[name] = c.hosts[name].readDisk()
-			}
-			c.start("s3")
-			c.setWatermark("c0", 9)
-			c.expectWatermark(9, 10*time.Second, "s3")
-			c.kill(others...)
-			for name, state := range oldDisks {
-				c.hosts[name].writeDisk(state)
-			}
-			c.network.AddDelay([]string{"s3"}, others, delay)
-			c.start(others...)
-			c.expectWatermark(9, 10*time.Second, c.listAll()...)
+			c.rollBackBesideForgottenMember("s3", delay)
 		})
 	}
 }
@@ -143,23 +148,8 @@ func TestColdStartHearsARunningStoreThatOldDisksHaveForgotten(t *testing.T) {
 func TestColdStartHearsARunningCoordinatorThatOldDisksHaveForgotten(t *testing.T) {
 	for _, delay := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
 		runCluster(t, 3, 3, func(c *testCluster) {
-			others := c.listOthers("c2")
 			c.kill("c2")
-			time.Sleep(2 * absenceTimeout)
-			oldDisks := map[string]State{}
-			for _, name := range others {
-				oldDisks[name] = c.hosts[name].readDisk()
-			}
-			c.start("c2")
-			c.setWatermark("c0", 9)
-			c.expectWatermark(9, 10*time.Second, "c2")
-			c.kill(others...)
-			for name, state := range oldDisks {
-				c.hosts[name].writeDisk(state)
-			}
-			c.network.AddDelay([]string{"c2"}, others, delay)
-			c.start(others...)
-			c.expectWatermark(9, 10*time.Second, c.listAll()...)
+			c.rollBackBesideForgottenMember("c2", delay)
 		})
 	}
 }
