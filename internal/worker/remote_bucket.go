@@ -99,6 +99,7 @@ func (b *remoteBucket) sendQuery(l *lease, query []byte, isBackground bool) ([]b
 	w := l.worker
 	outage := mirrorOutage{lease: l, hash: b.id.Hash}
 	defer outage.clearProblem()
+	allowsRace := true
 	for retries := w.startRetries(problemLookup); ; {
 		last := b.lastAddress.Load()
 		routes, storesChanged := b.listRoutes(l, last)
@@ -108,8 +109,9 @@ func (b *remoteBucket) sendQuery(l *lease, query []byte, isBackground bool) ([]b
 		}
 		for index, route := range routes {
 			isLast := last != nil && *last == route.Address
-			route.IsBackground = isBackground
+			route.IsBackground, route.AllowsRace = isBackground, allowsRace
 			answer, err := b.queryStore(l, route, query, last == nil && index == 0)
+			allowsRace = allowsRace && index == 0 // The first store must not refer to a rival that has failed this worker.
 			l.countLookupRetry(err != nil || last != nil && !isLast)
 			if errors.Is(err, storeclient.ErrDiskFull) {
 				fullCount++
@@ -194,7 +196,7 @@ func (b *remoteBucket) queryStore(l *lease, route storeclient.BucketRoute, query
 		}()
 	}
 	route.CommitCheckpoint = b.getCommitCheckpoint()
-	route.AllowsRace = isByRank
+	route.AllowsRace = route.AllowsRace && isByRank
 	return l.worker.storeClient.QueryBucket(ctx, route, b.id.Hash, query)
 }
 

@@ -55,6 +55,7 @@ func (p stagedParts) waitForStart(l *lease) error {
 	defer l.storeWaitCount.Add(-1)
 	startTime := time.Now()
 	err := p.waitUntilUsable(l.ctx)
+	slog.Debug("deep buckets ready", "range", l.Range, "duration", time.Since(startTime), "bucket_count", len(p.appendBuckets(nil)))
 	if time.Since(startTime) > storeclient.KeepAliveInterval {
 		l.hasUnusualStart.Store(true)
 	}
@@ -144,6 +145,9 @@ func (p stagedParts) QueryTypes(query []byte) ([][]byte, error) {
 	if index < 0 || !l.sharesDeepSnaps(firstLevel) {
 		return p.Query(query, false)
 	}
+	defer func(startTime time.Time) {
+		slog.Debug("offers received", "range", l.Range, "duration", time.Since(startTime))
+	}(time.Now())
 	var newer, older [][]byte
 	var group errgroup.Group
 	group.Go(func() (err error) {

@@ -107,7 +107,7 @@ type Cache struct {
 	entries   map[chain.Hash]*entry
 	sizeBytes int64 // of the complete entries
 	downloads loadAverage
-	// lostRaceTimes holds when a rival has loaded each bucket. For useTimeout, callers that can ask the rival start no load.
+	// lostRaceTimes holds when a rival has loaded each bucket. For lostRaceTimeout, callers that can ask the rival start no load.
 	lostRaceTimes map[chain.Hash]time.Time
 }
 
@@ -231,7 +231,7 @@ func (c *Cache) findOrFetch(ctx context.Context, hash chain.Hash, fetch bucketli
 		return nil, c.ctx.Err()
 	case fetch == nil && (cached == nil || cached.bucket == nil):
 		return nil, ErrNotCached
-	case cached == nil && needed == demandUntilRivalLoads && time.Since(c.lostRaceTimes[hash]) < useTimeout:
+	case cached == nil && needed == demandUntilRivalLoads && time.Since(c.lostRaceTimes[hash]) < lostRaceTimeout:
 		return nil, ErrRivalLoaded
 	case cached == nil:
 		cached = &entry{done: make(chan struct{}), stream: c.streams.NewTask()}

@@ -23,6 +23,8 @@ const (
 	minLoadBytesPerSecond = 100 << 20
 	// minRivalSpeedup is how much faster a rival must be to continue.
 	minRivalSpeedup = 2
+	// lostRaceTimeout is how long callers are sent to the rival that has won. That store keeps an idle bucket longer, unless it is full.
+	lostRaceTimeout = 15 * useTimeout
 	// minLinkSpeedup is how much faster the earlier loads of a rival must have been to show that this store's link is slow.
 	minLinkSpeedup = 2 * minRivalSpeedup
 )
@@ -113,7 +115,7 @@ func (c *Cache) abandonLoad(loading *entry, hash chain.Hash, ended demand) {
 	delete(c.entries, hash)
 	loading.cancel()
 	if ended == demandUntilRivalLoads {
-		maps.DeleteFunc(c.lostRaceTimes, func(_ chain.Hash, lostAt time.Time) bool { return time.Since(lostAt) >= useTimeout })
+		maps.DeleteFunc(c.lostRaceTimes, func(_ chain.Hash, lostAt time.Time) bool { return time.Since(lostAt) >= lostRaceTimeout })
 		c.lostRaceTimes[hash] = time.Now()
 	}
 }

@@ -92,6 +92,7 @@ func TestSlowLoadIsRacedOnlyIfAnotherMachineHelps(t *testing.T) {
 				if !errors.Is(err, test.expectedError) || time.Since(startTime) > test.maxDuration {
 					t.Fatalf("expected %v within %v, actual %v after %v", test.expectedError, test.maxDuration, err, time.Since(startTime))
 				}
+				time.Sleep(5 * time.Minute)
 				err = local.UseOrRace(t.Context(), hash, fetch, rival, func(*bucketlist.ServedBucket) error { return nil })
 				if !errors.Is(err, test.expectedError) || local.fetchCount.Load() != 1 || local.Contains(hash) != (err == nil) {
 					t.Fatalf("expected the same result without another fetch, and no load after a lost race; actual %v", err)
