@@ -123,6 +123,8 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Status page, metrics and audit report](operator-surfaces.md)
 - [Named tokens, the access log and reloading](query-tokens.md)
 - [A key for workers, and rotation of the cluster secret](worker-key.md)
+- [A second check of the security promises](security-check.md)
+- [The next node of the month, and guides that a test runs](next-node.md)
 - [The commands besides sync](other-commands.md)
 - [Account files](account-files.md)
 - [Atomic output](atomic-output.md)

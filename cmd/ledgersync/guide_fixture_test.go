@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/testutil"
 )
 
@@ -36,6 +38,8 @@ type guideMachine struct {
 	variables map[string]string
 	socket    *os.File // of a coordinator
 	commands  string
+	// directory is its working directory, which has only the files that the guide has copied.
+	directory string
 }
 
 // guideShell is an operator's shell and working directory.
@@ -71,7 +75,7 @@ func (s *guideShell) planNode(coordinatorCount int, storeNames ...string) {
 			"DATA": s.t.TempDir(), "ZONE": fmt.Sprint("zone-", len(s.machines[role])%3),
 			"LEDGERSYNC_ADMIN_LISTEN": "127.0.0.1:0", "LEDGERSYNC_LOG_LEVEL": "debug",
 		})
-		machine := &guideMachine{variables: variables}
+		machine := &guideMachine{variables: variables, directory: s.t.TempDir()}
 		s.machines[role] = append(s.machines[role], machine)
 		return machine
 	}
@@ -105,11 +109,11 @@ func openInheritableSocket(t *testing.T) (socket *os.File, address string) {
 	return socket, listener.Addr().String()
 }
 
-func (s *guideShell) startBash(script string, socket *os.File, variables map[string]string) *commandProcess {
+func (s *guideShell) startBash(script string, machine *guideMachine) *commandProcess {
 	s.t.Helper()
-	return startProgram(s.t, socket, func(command *exec.Cmd) {
-		command.Dir, command.Env = s.directory, append(os.Environ(), "PATH="+s.searchPath)
-		for _, values := range []map[string]string{s.variables, variables} {
+	return startProgram(s.t, machine.socket, func(command *exec.Cmd) {
+		command.Dir, command.Env = machine.directory, append(os.Environ(), "PATH="+s.searchPath)
+		for _, values := range []map[string]string{s.variables, machine.variables} {
 			for name, value := range values {
 				command.Env = append(command.Env, name+"="+value)
 			}
@@ -117,8 +121,27 @@ func (s *guideShell) startBash(script string, socket *os.File, variables map[str
 	}, "bash", "-euo", "pipefail", "-c", script)
 }
 
+// copyFiles gives machine the present content of the directory of its --config, or a worker its two files.
+func (s *guideShell) copyFiles(machine *guideMachine) {
+	directory := regexp.MustCompile(`--config (\w+)/`).FindStringSubmatch(machine.commands)[1]
+	entries, err := os.ReadDir(s.getPath(directory))
+	requireNoError(s.t, errors.Join(err, os.MkdirAll(filepath.Join(machine.directory, directory), 0o700)))
+	for _, entry := range entries {
+		isForWorkers := entry.Name() == config.FileName || entry.Name() == config.WorkerSecretFileName
+		if isForWorkers || !strings.HasPrefix(machine.commands, "ledgersync worker") {
+			path := filepath.Join(directory, entry.Name())
+			content := readTextFile(s.t, s.getPath(path))
+			if strings.Contains(content, s.directory) {
+				s.t.Fatalf("%s has a path of the operator's machine:\n%s", path, content)
+			}
+			requireNoError(s.t, os.Rename(writeTestFile(s.t, entry.Name(), content), filepath.Join(machine.directory, path)))
+		}
+	}
+}
+
 func (s *guideShell) startMachine(machine *guideMachine) {
-	machine.commandProcess = s.startBash("exec "+machine.commands, machine.socket, machine.variables)
+	s.copyFiles(machine)
+	machine.commandProcess = s.startBash("exec "+machine.commands, machine)
 	machine.waitForOutput(s.t, adminMarker)
 }
 
@@ -147,7 +170,8 @@ func (s *guideShell) runCommands(commands string) string {
 		return ""
 	}
 	const script = "set -a; source \"$STATE\"\n%s\n{ export -p; declare -f; } >\"$STATE\""
-	return s.startBash(fmt.Sprintf(script, commands), nil, map[string]string{"STATE": s.statePath}).requireExit(s.t, exitSuccess)
+	operator := &guideMachine{directory: s.directory, variables: map[string]string{"STATE": s.statePath}}
+	return s.startBash(fmt.Sprintf(script, commands), operator).requireExit(s.t, exitSuccess)
 }
 
 // guideAction takes the place of a step, to add what its prose asks for. runStep runs the step's commands, and returns their output.

@@ -67,6 +67,7 @@ func (g *guideTest) runNextNodeGuide(oldNode *retiringNode) {
 		return isCut
 	})
 	newBalancer := startLoadBalancer(g.t)
+	oldStores := g.machines["store"]
 	g.planNode(3, "d", "e", "f", "g")
 	g.variables["OLD_NODE"], g.variables["NEW_NODE"], g.variables["EXTRA_STORES"] = oldNode.urls[0], newBalancer.url, "g"
 	poller := g.startPoller(!oldNode.isRelease)
@@ -74,6 +75,9 @@ func (g *guideTest) runNextNodeGuide(oldNode *retiringNode) {
 		"Create a token for the clone": func(runStep func() string) {
 			if !oldNode.isRelease {
 				runStep()
+				for _, store := range oldStores {
+					g.copyFiles(store)
+				}
 				g.runCommands(`until ledgersync status --node "$OLD_NODE" --token-file next/clone.token; do sleep 0.1; done`)
 			}
 		},

@@ -78,8 +78,9 @@ func (c *Clone) resolve(sources *Sources) (err error) {
 	return nil
 }
 
-// makeAbsolute prepares the paths of c for a file in another directory.
-func (c *Clone) makeAbsolute() (err error) {
+// relocatePaths prepares the paths of c for a configuration file in directory. A token file
+// within that directory gets a relative path, since the directory is copied to other machines.
+func (c *Clone) relocatePaths(directory string) (err error) {
 	for index, text := range c.Sources {
 		source, err := clonesource.Open(text)
 		if err != nil {
@@ -89,9 +90,14 @@ func (c *Clone) makeAbsolute() (err error) {
 			c.Sources[index] = source.String()
 		}
 	}
-	if c.TokenFile != "" {
-		c.TokenFile, err = filepath.Abs(c.TokenFile)
+	if c.TokenFile == "" {
+		return nil
 	}
+	if c.TokenFile, err = filepath.Abs(c.TokenFile); err != nil {
+		return err
+	}
+	directory, err = filepath.Abs(directory)
+	c.TokenFile = strings.TrimPrefix(c.TokenFile, directory+string(filepath.Separator))
 	return err
 }
 

@@ -57,7 +57,7 @@ func CreateFiles(directory string, coordinatorAddresses []string, node Node) err
 			return err
 		}
 	}
-	if err := node.Clone.makeAbsolute(); err != nil {
+	if err := node.Clone.relocatePaths(directory); err != nil {
 		return err
 	}
 	var content bytes.Buffer
