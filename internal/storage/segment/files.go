@@ -88,6 +88,23 @@ func (r *Reader) OpenFile(file archive.File) (File, error) {
 	return r.OpenFileContext(context.Background(), file)
 }
 
+// AdmitFunc waits until a computation may start, or ctx ends. The caller must call release after it.
+type AdmitFunc func(ctx context.Context) (release func(), _ error)
+
+type admitKey struct{}
+
+// WithBucketAdmission returns a context for which OpenFileContext calls admit before it derives a bucket.
+func WithBucketAdmission(ctx context.Context, admit AdmitFunc) context.Context {
+	return context.WithValue(ctx, admitKey{}, admit)
+}
+
+func admitDerivation(ctx context.Context) (release func(), _ error) {
+	if admit, isLimited := ctx.Value(admitKey{}).(AdmitFunc); isLimited {
+		return admit(ctx)
+	}
+	return func() {}, nil
+}
+
 // OpenFileContext is OpenFile, but stops deriving a transactions or results file when ctx ends.
 func (r *Reader) OpenFileContext(ctx context.Context, file archive.File) (File, error) {
 	row, err := r.findFile(file)
@@ -97,7 +114,11 @@ func (r *Reader) OpenFileContext(ctx context.Context, file archive.File) (File, 
 	case row.isDerived():
 		content, err = r.deriveFile(ctx, file)
 	case row.kind == kindLedgerBucket:
-		content, err = r.deriveLedgerBucket(row)
+		var release func()
+		if release, err = admitDerivation(ctx); err == nil {
+			defer release()
+			content, err = r.deriveLedgerBucket(row)
+		}
 	case row.kind > kindBucket:
 		return File{External: new(row.getBucketInfo())}, nil
 	default:

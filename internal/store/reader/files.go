@@ -58,7 +58,8 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 			return nil, err
 		}
 	}
-	err := read(e.ctx, request.Scope, request.Checkpoint, request.File, func(content segment.File) (err error) {
+	ctx := segment.WithBucketAdmission(e.ctx, e.reader.admitBucketDerivation)
+	err := read(ctx, request.Scope, request.Checkpoint, request.File, func(content segment.File) (err error) {
 		if reply = (readFileReply{IsFound: true, Merge: content.External, UnprovenCause: unprovenCause}); reply.Merge != nil {
 			return nil
 		}

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -94,5 +95,19 @@ func (r *Reader) reservePeerMemory(ctx context.Context, local *localStore, reque
 	return func() {
 		share.Release(shareBytes)
 		context.AfterFunc(ctx, grant.Release) // ctx ends once the reply is encoded and sent.
+	}, nil
+}
+
+// admitBucketDerivation is a segment.AdmitFunc for one derivation a core. A worker's start needs dozens of buckets at once, each of which
+// decodes a checkpoint, and queries would share the cores with all of them. A derivation whose disk blocks keeps its slot only briefly.
+func (r *Reader) admitBucketDerivation(ctx context.Context) (release func(), _ error) {
+	if err := r.bucketSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	timer := time.AfterFunc(maxHedgeDelay, func() { r.bucketSlots.Release(1) })
+	return func() {
+		if timer.Stop() {
+			r.bucketSlots.Release(1)
+		}
 	}, nil
 }

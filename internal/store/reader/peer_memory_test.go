@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -30,5 +32,23 @@ func TestLedgerReadDoesNotQueueBehindDerivedFiles(t *testing.T) {
 		if _, err := r.reservePeerMemory(ctx, local, &readLedgersRequest{Range: chain.Range{First: 2, Last: 2}, TargetBytes: 1 << 20}); err != nil {
 			t.Errorf("expected memory for a ledger, actual error %v", err)
 		}
+	})
+}
+
+func TestBucketDerivationWaitsForASlotUnlessItsHolderBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, start := &Reader{bucketSlots: semaphore.NewWeighted(1)}, time.Now()
+		admit := func(expected time.Duration) (release func()) {
+			release, err := r.admitBucketDerivation(t.Context())
+			if actual := time.Since(start); err != nil || actual != expected {
+				t.Fatalf("expected a slot after %v, actual %v, error %v", expected, actual, err)
+			}
+			return release
+		}
+		time.AfterFunc(time.Millisecond, admit(0))
+		releaseBlocked := admit(time.Millisecond)
+		admit(time.Millisecond + maxHedgeDelay)
+		releaseBlocked() // It has lost its slot, so this frees none.
+		admit(time.Millisecond + 2*maxHedgeDelay)()
 	})
 }

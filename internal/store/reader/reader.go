@@ -21,8 +21,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/platform/admission"
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/vfs"
@@ -91,6 +94,8 @@ type Reader struct {
 	// segmentShares bounds the part of peerMemory that reads one segment, by its index modulo their number.
 	// Derived files have derivedFileShares instead: a share is FIFO, so small reads would queue behind them.
 	segmentShares, derivedFileShares segmentShares
+	// bucketSlots has one for each core; see admitBucketDerivation.
+	bucketSlots *semaphore.Weighted
 
 	local     atomic.Pointer[localStore] // nil until the store has an identity
 	peers     atomic.Pointer[[]*peer]
@@ -125,6 +130,7 @@ func New(options Options) *Reader {
 		timeline:  &batchedCall[protocol.Timeline]{ctx: ctx, leader: options.Leader, procedure: protocol.GetTimelineProcedure},
 	}
 	r.httpClient.Transport.(*http.Transport).MaxConnsPerHost = maxPeerConnections
+	r.bucketSlots = semaphore.NewWeighted(int64(machine.GetCoreCount()))
 	r.peers.Store(new([]*peer))
 	r.restoreState()
 	r.deriver, r.layouts = newDeriver(r), newLayoutMeasurements()
