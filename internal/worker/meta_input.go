@@ -7,6 +7,7 @@ import (
 
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/source/datalake"
+	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/wire/protocol"
@@ -38,7 +39,7 @@ func (l *lease) fetchMeta(ctx context.Context, ledgers []chain.Ledger) (err erro
 }
 
 // fetchUpgradeCheckpoint sets Transactions in ledgers, which reach a protocol that the engine cannot execute. It also sets Meta from
-// that ledger on if it can. The engine would otherwise ask for one ledger after another, and it reports the lack of a good copy.
+// that ledger on if it can. The engine would otherwise ask for one ledger after another, and it reports a definite lack of a good copy.
 func (l *lease) fetchUpgradeCheckpoint(ctx context.Context, ledgers []chain.Ledger) error {
 	if err := l.node.source.pool.GetTransactions(ctx, ledgers); err != nil {
 		return err
@@ -48,7 +49,15 @@ func (l *lease) fetchUpgradeCheckpoint(ctx context.Context, ledgers []chain.Ledg
 	}
 	prover := l.node.engine.(*meta.Engine)
 	first := sort.Search(len(ledgers), func(index int) bool { return prover.NeedsMeta(ledgers[index:]) })
-	if upgraded := slices.Clone(ledgers[first:]); len(upgraded) > 0 && l.node.meta.GetMeta(ctx, upgraded) == nil {
+	upgraded := slices.Clone(ledgers[first:])
+	if len(upgraded) == 0 {
+		return nil
+	}
+	err := l.node.meta.GetMeta(ctx, upgraded)
+	if mirror.IsTransientFailure(err) { // The engine would wait for a second transient timeout.
+		return err
+	}
+	if err == nil {
 		copy(ledgers[first:], upgraded)
 	}
 	return nil

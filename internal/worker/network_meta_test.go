@@ -6,10 +6,13 @@ import (
 	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -52,4 +55,21 @@ func TestFollowerTakesMetaFromAnotherEndpointThanOneWithAWrongCopy(t *testing.T)
 	f.startWorker()
 	f.waitForUploaded(f.assignFollow(256), 300)
 	requireEqual(t, "the first endpoint has served wrong meta", true, changeCount.Load() > 0)
+}
+
+// Only the read of the input reports a part. The engine would first wait for a second transient timeout.
+func TestLakeOutageInTheUpgradeCheckpointFailsTheReadOfTheInput(t *testing.T) {
+	f := newFixture(t, 63)
+	f.chain = generatortest.GenerateFrom(t, generatortest.NewContractParameters(127, 1))
+	anchors, err := archive.LoadAnchors(f.chain.TrustedHashesPath, nil)
+	requireNoError(t, err)
+	lake := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(lake.Close)
+	f.settings.Identity.Passphrase, f.settings.TransientTimeout = f.chain.Manifest.Passphrase, time.Millisecond
+	f.settings.MetaSources = []protocol.MirrorConfig{{URL: lake.URL}}
+	f.startWorker()
+	id := f.assignLease(protocol.Lease{Kind: protocol.LeaseReplay, Range: chain.Range{First: 1, Last: 63}, Anchors: anchors[:1]})
+	requireEqual(t, "part", &protocol.Part{Kind: protocol.PartContent, Anchor: anchors[0]}, f.waitForResult(id, protocol.OutcomeNoGoodCopy).Part)
 }
