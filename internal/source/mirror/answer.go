@@ -56,6 +56,11 @@ func (f *fetch) getTransientTimeout() time.Duration {
 	return f.pool.transientTimeout
 }
 
+// isOverdue reports whether f has failed transiently for its whole transient timeout.
+func (f *fetch) isOverdue() bool {
+	return !f.failingSince.IsZero() && time.Since(f.failingSince) >= f.getTransientTimeout()
+}
+
 // isSettled reports whether f may fail without asking the mirror that gave answer again.
 func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 	switch {
@@ -66,7 +71,7 @@ func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 	case f.IsOptional:
 		return true
 	default:
-		return answer.failureCount >= minTransientFailures && now.Sub(f.failingSince) >= f.getTransientTimeout()
+		return answer.failureCount >= minTransientFailures && f.isOverdue()
 	}
 }
 
@@ -172,7 +177,7 @@ func (f *fetch) recordOutcome(t *transfer, err error) {
 		answer.failureCount++
 		answer.retryAt = now.Add(m.breaker.ComputeDelay(answer.failureCount, isThrottling(err)))
 		if f.failingSince.IsZero() {
-			f.failingSince = now
+			f.failingSince = now.Add(t.monitor.stallStart.waited - t.getProgress().waited) // when the mirror fell silent
 		}
 	}
 	f.storeAnswer(t, answer, kind, reason)

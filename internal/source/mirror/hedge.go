@@ -80,6 +80,9 @@ func (t *transfer) hasFairShare() bool {
 func (f *fetch) observeTransfer(t *transfer) bool {
 	current, observed, delay := t.getProgress(), &t.monitor, f.pool.hedging.getDelay()
 	timeout := min(stallTimeout+min(delay, 2*stallTimeout), max(f.getTransientTimeout(), httpclient.MaxBackoff))
+	if current.receivedBytes == 0 && f.isOverdue() { // The halt is due within 30 s of the transient timeout, after a probe.
+		timeout = min(timeout, stallTimeout)
+	}
 	if received := current.receivedBytes - observed.stallStart.receivedBytes; received >= stallBytes {
 		observed.stallStart = current
 	} else if current.waited-observed.stallStart.waited > timeout {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
@@ -106,4 +107,20 @@ func TestProbeDoesNotWaitForTheConnectionOfAnotherFetch(t *testing.T) {
 			requireNoError(t, runProbe(t, pool, 100*time.Millisecond))
 		}
 	})
+}
+
+// A round of probes follows the failure, and the halt is due 30 s after the transient timeout.
+func TestFetchFromASilentMirrorFailsWithinAStallTimeoutOfTheTransientTimeout(t *testing.T) {
+	for transientTimeout := time.Minute; transientTimeout < 5*time.Minute; transientTimeout += 37 * time.Second {
+		bubble.Run(t, func(t *bubble.T) {
+			config := newConfig(startServer(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })))
+			config.TransientTimeout = transientTimeout
+			pool, startTime := newPool(t, config), time.Now()
+			requireNoGoodCopy(t, fetchState(t.Context(), pool, 63), protocol.AnswerTransient)
+			limit := httpclient.StallTimeout + httpclient.MaxBackoff
+			if excess := time.Since(startTime) - transientTimeout; excess < 0 || excess > limit {
+				t.Errorf("time beyond a transient timeout of %v: expected 0 to %v, actual %v", transientTimeout, limit, excess)
+			}
+		})
+	}
 }
