@@ -71,5 +71,6 @@ func TestLakeOutageInTheUpgradeCheckpointFailsTheReadOfTheInput(t *testing.T) {
 	f.settings.MetaSources = []protocol.MirrorConfig{{URL: lake.URL}}
 	f.startWorker()
 	id := f.assignLease(protocol.Lease{Kind: protocol.LeaseReplay, Range: chain.Range{First: 1, Last: 63}, Anchors: anchors[:1]})
-	requireEqual(t, "part", &protocol.Part{Kind: protocol.PartContent, Anchor: anchors[0]}, f.waitForResult(id, protocol.OutcomeNoGoodCopy).Part)
+	result := f.waitForResult(id, protocol.OutcomeNoGoodCopy)
+	requireEqual(t, "part", &protocol.Part{Kind: protocol.PartContent, Anchor: anchors[0]}, result.Part)
 }

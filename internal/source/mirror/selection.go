@@ -20,6 +20,16 @@ const (
 	maxAttemptsPerMirror = 3
 )
 
+// The rank of a mirror is the sum of those that apply. Each outweighs all earlier ones together.
+const (
+	// rankOtherKind is for a mirror if the file has headers, and otherwise for a clone source.
+	rankOtherKind = 1 << iota
+	rankDemoted
+	rankAvoided
+	rankAsked
+	rankSettled
+)
+
 // The functions in this file require Pool.mutex.
 
 // rankMirror returns the preference class of m for f, lowest first, and
@@ -44,20 +54,23 @@ func (f *fetch) rankMirror(m *mirror, now time.Time) (rank int, isEligible bool)
 	if m == f.preferred {
 		return -1, true
 	}
-	if m.isDemoted(f.File.Category) {
-		rank++
+	if f.pool.hasCloneSource && m.isCloneSource != (f.File.Category == archive.CategoryLedger) {
+		rank += rankOtherKind
 	}
-	if slices.Contains(f.AvoidMirrors, m.name) || m.isCloneSource != (f.File.Category == archive.CategoryLedger) && f.pool.hasCloneSource {
-		rank += 2
+	if m.isDemoted(f.File.Category) {
+		rank += rankDemoted
+	}
+	if slices.Contains(f.AvoidMirrors, m.name) {
+		rank += rankAvoided
 	}
 	if answer.kind != "" || runningCount > 0 {
-		rank += 4
+		rank += rankAsked
 	}
 	if answer.needsRevalidation {
-		rank += 4
+		rank += rankAsked
 	}
 	if isSettled {
-		rank += 8
+		rank += rankSettled
 	}
 	return rank, true
 }
@@ -118,7 +131,7 @@ func (f *fetch) drawExploratoryMirror(now time.Time) *mirror {
 	}
 	m := f.pool.mirrors[rand.IntN(len(f.pool.mirrors))]
 	rank, isEligible := f.rankMirror(m, now)
-	if !isEligible || rank > 1 || !m.hasFreeSlot() {
+	if !isEligible || rank > 0 && rank != rankDemoted || !m.hasFreeSlot() {
 		return nil
 	}
 	// Failing and slow mirrors are explored less often, but not never.
