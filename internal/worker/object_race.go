@@ -66,6 +66,8 @@ func (u *replicaUpload) sendOrRace(ctx context.Context, store protocol.Member, o
 		}
 	})
 	err := u.send(ctx, store.Address, false, onGranted)
+	// The monitor needs u.mutex, whose holder may be waiting for another upload's request to end.
+	onGranted()
 	cancel()
 	if monitor.Wait(); hasRivalWon {
 		u.removeHolder(store)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
@@ -117,7 +118,7 @@ type replicaUpload struct {
 	preferred []protocol.Member
 
 	// mutex guards the fields below. It is held while a substitute is chosen, so that two are not in one zone.
-	mutex sync.Mutex
+	mutex wait.Mutex
 	// holders are the stores that have the segment or are receiving it, and failed those that have refused it.
 	holders, failed []protocol.Member
 	failures        []error
