@@ -8,11 +8,14 @@ import (
 	"time"
 
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 const (
 	// maxBacklog is the backlog of a replica group up to which an upload looks for no other.
 	maxBacklog = 500 * time.Millisecond
+	// backlogTimeout keeps the requests to a frozen zone, which most groups have a store in, within one stall timeout of an upload.
+	backlogTimeout = storeclient.DefaultStallTimeout / maxComparedGroupCount
 	// maxComparedGroupCount bounds the requests for one upload while every store has a backlog.
 	maxComparedGroupCount = 3
 )
@@ -41,8 +44,10 @@ func (w *worker) avoidBacklog(ctx context.Context, taken []protocol.Member, cand
 	return taken
 }
 
-// fetchBacklog returns the longest backlog of the stores of group. That of a store that does not answer is unbounded.
+// fetchBacklog returns the longest backlog of the stores of group. That of a store that does not answer in time is unbounded.
 func (w *worker) fetchBacklog(ctx context.Context, group []protocol.Member) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
+	defer cancel()
 	backlogs := make([]time.Duration, len(group))
 	var requests sync.WaitGroup
 	for index, store := range group {

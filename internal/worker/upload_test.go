@@ -69,7 +69,7 @@ func TestStoreWithoutCreditDelaysOnlyOneSegment(t *testing.T) {
 }
 
 func TestUploadAvoidsAGroupWithABacklog(t *testing.T) {
-	const unreachable = -1
+	const unreachable, frozen = -1, -2
 	for name, test := range map[string]struct {
 		// backlogs has the two stores of each group, in order of preference.
 		backlogs             []time.Duration
@@ -80,6 +80,7 @@ func TestUploadAvoidsAGroupWithABacklog(t *testing.T) {
 		"slow partner":          {[]time.Duration{0, time.Minute, 0, 0, 0, 0}, 1, 4},
 		"unreachable partner":   {[]time.Duration{0, unreachable, time.Minute, 0}, 1, 4},
 		"backlog at each group": {[]time.Duration{3 * time.Second, 0, 0, time.Second, 2 * time.Second, 0, 0, 0}, 1, 6},
+		"frozen zone":           {[]time.Duration{0, frozen, frozen, 0, 0, frozen}, 0, 6},
 		"only group":            {[]time.Duration{time.Minute, 0}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -92,9 +93,11 @@ func TestUploadAvoidsAGroupWithABacklog(t *testing.T) {
 				var stores []protocol.Member
 				for index, backlog := range test.backlogs {
 					listener := t.Listen()
-					handler := http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+					handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 						if requestCount.Add(1); backlog == unreachable {
 							response.WriteHeader(http.StatusServiceUnavailable)
+						} else if backlog == frozen {
+							<-request.Context().Done()
 						}
 						_, _ = fmt.Fprint(response, int64(backlog))
 					})
@@ -102,7 +105,11 @@ func TestUploadAvoidsAGroupWithABacklog(t *testing.T) {
 					stores = append(stores, protocol.Member{Name: fmt.Sprint(index), Address: listener.Addr().String()})
 				}
 				groups := slices.Collect(slices.Chunk(stores, 2))
+				startTime := time.Now()
 				chosen := w.avoidBacklog(t.Context(), w.creditRequests.tryTakeGroup(groups), groups)
+				if elapsed := time.Since(startTime); elapsed > storeclient.DefaultStallTimeout {
+					t.Errorf("time to choose a group: expected at most %v, actual %v", storeclient.DefaultStallTimeout, elapsed)
+				}
 				requireEqual(t, "first store of the group", groups[test.expectedGroupIndex][0], chosen[0])
 				requireEqual(t, "requests", test.expectedRequestCount, requestCount.Load())
 				requireEqual(t, "stores with a pending request", 2, len(w.creditRequests.isPending))
