@@ -35,4 +35,5 @@ Stores check only the page checksums of an upload, which hold if the content was
 - A block that is computed later must have the measured checksum. That also covers a replica that was not measured.
 - A derivation reads its inputs from any replica, so it cannot tell which is wrong. It starts the deep check of their segments on all stores, at most once a minute each. It does not if a read or its output failed.
 
-A gzip object of format 2 is still sent as it is, without a hash.
+- A store or worker that loads a bucket verifies it, and tells the store that sent a wrong one. That store starts the same check.
+- A gzip object of format 2 has a layout too: its measurement inflates and hashes it, and keeps a checksum for each MiB of the file. The price is the same wait of the first request.

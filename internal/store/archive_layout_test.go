@@ -2,6 +2,8 @@ package store_test
 
 import (
 	"bytes"
+	"compress/gzip"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/wire/storeclient"
 )
 
 // objectCluster is three stores and a segment with one object.
@@ -51,6 +54,26 @@ func (c *objectCluster) uploadReplica(s *testStore, object []byte) {
 	requireNoError(c.t, s.upload(c.segment))
 }
 
+// otherBucket is well formed, and is no bucket of the chain.
+var otherBucket = archive.AppendRecord(nil, []byte("abcd"))
+
+// encodeObject returns an object with c.id and valid pages, whatever content is.
+func (c *objectCluster) encodeObject(content []byte) []byte {
+	var file bytes.Buffer
+	requireNoError(c.t, segment.EncodeFile(&file, bytes.NewReader(content)))
+	return c.wrapFile(file.Bytes())
+}
+
+// wrapFile returns the object with c.id whose stored file is file.
+func (c *objectCluster) wrapFile(file []byte) []byte {
+	var object bytes.Buffer
+	requireNoError(c.t, segment.WriteObject(&object, c.id, func(output io.Writer) error {
+		_, err := output.Write(file)
+		return err
+	}))
+	return object.Bytes()
+}
+
 // openBucket requires a file with the size of the archive's.
 func (c *objectCluster) openBucket(s *testStore, access reader.Access) *reader.File {
 	file, err := s.reader.OpenArchiveFile(c.t.Context(), archive.File{Category: archive.CategoryBucket, Bucket: c.id.Hash}, access)
@@ -81,11 +104,7 @@ func TestSizeOfAnObjectsArchiveFileIsMeasuredOnceByItsHolder(t *testing.T) {
 func TestMeasurementFindsAnObjectOfAnotherHash(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := newObjectCluster(t, 33<<20)
-		var forged bytes.Buffer
-		requireNoError(t, segment.WriteObject(&forged, c.id, func(output io.Writer) error {
-			return segment.EncodeFile(output, bytes.NewReader(archive.AppendRecord(nil, []byte("abcd"))))
-		}))
-		c.uploadReplica(c.stores[0], forged.Bytes())
+		c.uploadReplica(c.stores[0], c.encodeObject(otherBucket))
 		c.uploadReplica(c.stores[1], c.object)
 		c.openBucket(c.stores[0], reader.AccessSize)
 		c.stores[0].waitForDiskProblem("hash mismatch")
@@ -108,4 +127,51 @@ func TestLargeObjectIsServedWithItsSizeAndInRanges(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Format 2 stored the gzip file itself.
+func TestGzipObjectIsServedOnlyWithItsHash(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newObjectCluster(t, 33<<20)
+		var otherFile bytes.Buffer
+		compressor := gzip.NewWriter(&otherFile)
+		_, err := compressor.Write(otherBucket)
+		requireNoError(t, errors.Join(err, compressor.Close()))
+		c.uploadReplica(c.stores[0], c.wrapFile(otherFile.Bytes()))
+		c.uploadReplica(c.stores[1], c.wrapFile(c.gzipBucket))
+		for _, s := range c.stores {
+			if actual, err := io.ReadAll(c.openBucket(s, reader.AccessSequential)); err != nil || !bytes.Equal(actual, c.gzipBucket) {
+				t.Errorf("store %s: expected the archive's file, actual %d other bytes, error %v", s.Name, len(actual), err)
+			}
+		}
+		c.stores[0].waitForDiskProblem("hash mismatch")
+		c.stores[0].waitForSegments()
+		c.stores[1].waitForSegments(segmentSize.Range(0))
+	})
+}
+
+func TestLoadFromAWrongObjectStartsItsRepair(t *testing.T) {
+	queryBucket := func(c *objectCluster, s *testStore) error {
+		_, err := c.client.QueryBucket(c.t.Context(), storeclient.BucketRoute{Address: s.Address}, c.id.Hash, nil)
+		return err
+	}
+	for name, loadBucket := range map[string]func(*objectCluster) error{
+		"its holder":    func(c *objectCluster) error { return queryBucket(c, c.stores[0]) },
+		"another store": func(c *objectCluster) error { return queryBucket(c, c.stores[1]) },
+		"a worker":      func(c *objectCluster) error { return c.fetchBucket(c.id.Hash, c.stores[2]) },
+	} {
+		for fault, content := range map[string][]byte{"another hash": otherBucket, "no record mark": make([]byte, 8)} {
+			t.Run(name+", "+fault, func(t *testing.T) {
+				runInBubble(t, func(t *testing.T) {
+					c := newObjectCluster(t, 33<<20)
+					c.uploadReplica(c.stores[0], c.encodeObject(content))
+					if loadBucket(c) == nil {
+						t.Error("expected an error, actual the bucket")
+					}
+					c.stores[0].waitForDiskProblem(c.id.String())
+					c.stores[0].waitForSegments()
+				})
+			})
+		}
+	}
 }

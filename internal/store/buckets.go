@@ -17,6 +17,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
@@ -64,7 +65,7 @@ func (s *server) newFetchWithMerge(request *http.Request, commitCheckpoint chain
 			return err == nil || isDiskError || ctx.Err() != nil
 		}
 		if segments := s.segments.Load(); segments != nil {
-			if err := segments.ReadBucketObject(hash, func(file io.Reader, _ int64) error { return consumeFile(file) }); isFinal(err) {
+			if err := s.readOwnObject(ctx, segments, hash, consumeFile); isFinal(err) {
 				return err
 			}
 		}
@@ -96,6 +97,24 @@ func (s *server) newFetchWithMerge(request *http.Request, commitCheckpoint chain
 		}
 		return err
 	}
+}
+
+// readOwnObject calls consume, which must verify the hash, with the file of this store's object of a bucket.
+func (s *server) readOwnObject(ctx context.Context, segments *segmentstore.Store, hash chain.Hash, consume func(io.Reader) error) error {
+	err := segments.ReadBucketObject(hash, func(file io.Reader, _ int64) error { return consume(file) })
+	if archive.IsWrongBucket(err) {
+		s.reader.StartBucketCheck(ctx, hash)
+	}
+	return err
+}
+
+// handleBucketCheck answers storeclient.CheckSuffix.
+func (s *server) handleBucketCheck(_ http.ResponseWriter, request *http.Request) error {
+	hash, err := chain.ParseHash(request.PathValue("hash"))
+	if err == nil {
+		s.reader.StartBucketCheck(request.Context(), hash)
+	}
+	return err
 }
 
 // useBucket calls use with a bucket of the cache, and sends keep-alives until it has that. It maps the errors of the fetch to those of storeclient.

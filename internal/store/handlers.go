@@ -43,6 +43,7 @@ func (s *server) newHandler() http.Handler {
 		"GET " + storeclient.MetaPath + "/{first}/{last}":                                    s.handleStitchedMeta,
 		"POST " + storeclient.BucketsPath + "/{hash}":                                        s.handleBucketQuery,
 		"POST " + storeclient.BucketsPath + "/{hash}" + storeclient.RaceSuffix:               s.handleBucketRace,
+		"POST " + storeclient.BucketsPath + "/{hash}" + storeclient.CheckSuffix:              s.handleBucketCheck,
 		"GET " + storeclient.ObjectsPath + "/{id}" + storeclient.ProducedSuffix:              s.handleProducedObject,
 		"POST " + storeclient.ObjectsPath + "/{id}":                                          s.handleObjectProduction,
 		"POST " + storeclient.ObjectsPath + "/{id}" + storeclient.RaceSuffix:                 s.handleObjectRace,

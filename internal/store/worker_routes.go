@@ -23,6 +23,7 @@ var workerRoutes = []string{
 	"GET " + storeclient.ObjectsPath + "/{id}" + storeclient.ProgressSuffix,
 	"GET " + storeclient.BucketsPath + "/{hash}",
 	"POST " + storeclient.BucketsPath + "/{hash}",
+	"POST " + storeclient.BucketsPath + "/{hash}" + storeclient.CheckSuffix,
 	"POST " + storeclient.MergedQueryPath,
 	"GET " + storeclient.MetaPath + "/{first}/{last}",
 	"GET " + storeclient.StatesPath + "/{checkpoint}",

@@ -26,6 +26,16 @@ func CheckBucketSize(sizeBytes int64) error {
 	return nil
 }
 
+// IsWrongBucket reports whether a reader of [NewBucketReader] has failed with err because of its content, and not because of a failed read.
+func IsWrongBucket(err error) bool {
+	_, isWrong := errors.AsType[wrongBucketError](err)
+	return isWrong
+}
+
+type wrongBucketError struct{ error }
+
+func (e wrongBucketError) Unwrap() error { return e.error }
+
 type bucketReader struct {
 	content   io.Reader
 	expected  chain.Hash
@@ -44,12 +54,13 @@ func (r *bucketReader) Read(buffer []byte) (int, error) {
 	}
 	count, err := r.content.Read(buffer)
 	r.hasher.Write(buffer[:count])
-	if r.err = r.checkFraming(buffer[:count]); r.err != nil {
+	if framingError := r.checkFraming(buffer[:count]); framingError != nil {
+		r.err = wrongBucketError{framingError}
 		return 0, r.err
 	}
 	if errors.Is(err, io.EOF) {
 		if actual := chain.Hash(r.hasher.Sum(nil)); actual != r.expected {
-			err = fmt.Errorf("bucket of %d bytes: %w: expected %s, actual %s", r.sizeBytes, ErrHashMismatch, r.expected, actual)
+			err = wrongBucketError{fmt.Errorf("bucket of %d bytes: %w: expected %s, actual %s", r.sizeBytes, ErrHashMismatch, r.expected, actual)}
 		}
 	}
 	r.err = err

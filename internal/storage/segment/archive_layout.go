@@ -28,7 +28,9 @@ type ArchiveLayout struct {
 	DeflateVersion string
 	// StoredBytes, ContentBytes and FileBytes are the sizes of the stream, the bucket and the gzip file.
 	StoredBytes, ContentBytes, FileBytes int64
-	// The other fields are empty for a bucket of up to archive.MaxSerialBucketBytes.
+	// IsVerbatim means that the stream is the gzip file itself, as in format 2. The blocks then only tie its bytes to the proof of its hash.
+	IsVerbatim bool
+	// The other fields are empty for a MinLZ stream of a bucket of up to archive.MaxSerialBucketBytes.
 	Header, Trailer []byte
 	Blocks          []ArchiveBlock
 }
@@ -90,6 +92,32 @@ func MeasureArchiveFile(ctx context.Context, stored io.Reader, hash chain.Hash, 
 			layout.Blocks[index].StoredEnd = end
 		}
 	}
+	return layout, nil
+}
+
+// MeasureVerbatimFile is MeasureArchiveFile for a bucket that is stored as its gzip file.
+func MeasureVerbatimFile(ctx context.Context, stored io.Reader, hash chain.Hash) (*ArchiveLayout, error) {
+	layout := &ArchiveLayout{DeflateVersion: getDeflateVersion(), IsVerbatim: true}
+	source, block := &countingSource{source: stored}, make([]byte, archive.IndependentBlockBytes)
+	readBlock := func() ([]byte, bool) {
+		count, _ := fillBuffer(source, block) // source keeps the error.
+		if count == 0 || source.err != nil || ctx.Err() != nil {
+			return nil, false
+		}
+		checksum := crc32.Checksum(block[:count], castagnoliTable)
+		layout.Blocks = append(layout.Blocks, ArchiveBlock{StoredEnd: source.offset, FileEnd: source.offset, Checksum: checksum})
+		return block[:count], true
+	}
+	err := DecodeFile(&pullReader{next: readBlock}, func(content io.Reader) (err error) {
+		layout.ContentBytes, err = io.Copy(io.Discard, archive.NewBucketReader(content, hash))
+		return err
+	})
+	if readError := cmp.Or(ctx.Err(), source.err); readError != nil {
+		return nil, readError
+	} else if err != nil {
+		return nil, newCorruptionError("bucket %s: %v", hash, err)
+	}
+	layout.StoredBytes, layout.FileBytes = source.offset, source.offset
 	return layout, nil
 }
 
@@ -210,13 +238,21 @@ func (r *ArchiveReader) computeWindow(first int) error {
 	return nil
 }
 
-func (l *ArchiveLayout) computeBlock(index int, stored []byte) ([]byte, error) {
+func (l *ArchiveLayout) compressBlock(index int, stored []byte) ([]byte, error) {
 	content := make([]byte, min(archive.IndependentBlockBytes, l.ContentBytes-int64(index)*archive.IndependentBlockBytes))
 	decoder := minlz.NewReader(bytes.NewReader(stored), minlz.ReaderMaxBlockSize(streamBlockBytes), minlz.ReaderIgnoreStreamIdentifier())
 	if _, err := io.ReadFull(decoder, content); err != nil {
 		return nil, newCorruptionError("block %d: %v", index, err)
 	}
-	block := archive.CompressIndependentBlock(content)
+	return archive.CompressIndependentBlock(content), nil
+}
+
+func (l *ArchiveLayout) computeBlock(index int, stored []byte) (block []byte, err error) {
+	if l.IsVerbatim {
+		block = stored
+	} else if block, err = l.compressBlock(index, stored); err != nil {
+		return nil, err
+	}
 	if expected, actual := l.Blocks[index].Checksum, crc32.Checksum(block, castagnoliTable); actual != expected {
 		return nil, newCorruptionError("checksum of block %d: expected %08x, actual %08x", index, expected, actual)
 	}

@@ -82,6 +82,13 @@ func (r *Reader) LocateBucket(ctx context.Context, hash chain.Hash) (location Bu
 	return location, location.Checkpoint != 0
 }
 
+// StartBucketCheck has every replica of the segment that stores a bucket checked in the background, so that a wrong one is repaired.
+func (r *Reader) StartBucketCheck(ctx context.Context, hash chain.Hash) {
+	if location, isFound := r.LocateBucket(ctx, hash); isFound {
+		r.deriver.StartCheck(location.Checkpoint)
+	}
+}
+
 // findBucket describes a bucket that is new within a range, or returns ErrNotFound.
 func (r *Reader) findBucket(ctx context.Context, scope segmentstore.Scope, hash chain.Hash, within chain.Range) (segment.BucketInfo, error) {
 	var location BucketLocation

@@ -212,11 +212,14 @@ func (r *Reader) openServedFile(ctx context.Context, file archive.File, location
 	if merge != nil { // The search has found a replica of an earlier format version.
 		return r.deriveBucket(ctx, *merge, derivation.EncodingArchive, access)
 	}
-	if err != nil || stored.isArchiveFile {
-		return stored, err
+	if err != nil {
+		return nil, err
 	}
 	if location.Storage == segment.StorageObject { // It is too large for memory.
-		return r.openObjectFile(ctx, request, location, access)
+		return r.openObjectFile(ctx, request, location, stored.isArchiveFile, access)
+	}
+	if stored.isArchiveFile {
+		return stored, nil
 	}
 	content := bytes.NewBuffer(make([]byte, 0, stored.SizeBytes))
 	if err := segment.ConvertFile(content, stored); err != nil {

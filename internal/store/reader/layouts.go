@@ -101,10 +101,12 @@ func (r *Reader) waitForLayout(ctx context.Context, id segment.ObjectID) (*segme
 	}
 }
 
-// openObjectFile returns the gzip file of a bucket whose object is a MinLZ stream.
-func (r *Reader) openObjectFile(ctx context.Context, request readFileRequest, bucket segment.BucketInfo, access Access) (*File, error) {
+// openObjectFile returns the gzip file of a bucket whose object is a MinLZ stream, or with isVerbatim that file.
+func (r *Reader) openObjectFile(
+	ctx context.Context, request readFileRequest, bucket segment.BucketInfo, isVerbatim bool, access Access,
+) (*File, error) {
 	// The file of a smaller bucket is one deflate history, so only the whole can be computed.
-	if access == AccessSize || bucket.SizeBytes > archive.MaxSerialBucketBytes {
+	if isVerbatim || access == AccessSize || bucket.SizeBytes > archive.MaxSerialBucketBytes {
 		if file, err := r.openByLayout(ctx, request, bucket); err == nil {
 			return file, nil
 		}

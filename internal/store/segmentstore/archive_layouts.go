@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
-	"fmt"
 	"io"
 	"path/filepath"
 
@@ -37,7 +36,7 @@ func (s *Store) LoadArchiveLayout(id segment.ObjectID) *segment.ArchiveLayout {
 	return &layout
 }
 
-// MeasureArchiveLayout compresses the MinLZ object of a held segment, and tries to save the layout.
+// MeasureArchiveLayout reads the object of a held segment, compresses it unless it is a gzip file, and tries to save the layout.
 // If the bucket lacks its hash, the segment is quarantined.
 func (s *Store) MeasureArchiveLayout(ctx context.Context, id segment.ObjectID) (layout *segment.ArchiveLayout, _ error) {
 	var measured objectFile
@@ -46,13 +45,18 @@ func (s *Store) MeasureArchiveLayout(ctx context.Context, id segment.ObjectID) (
 		if err != nil || bucket.Storage != segment.StorageObject || bucket.GetObjectID() != id {
 			return ErrNotHeld
 		}
-		return s.readObject(id, func(object, stored *io.SectionReader) (err error) {
+		return s.readObject(id, func(object, stored *io.SectionReader) error {
 			input := bufio.NewReaderSize(stored, objectReadBytes)
-			if prefix, err := input.Peek(1); err == nil && segment.IsArchiveFile(prefix) {
-				return fmt.Errorf("object %s of this store is a gzip file, which has no layout", id)
+			prefix, err := input.Peek(1)
+			if err != nil {
+				return err
 			}
 			measured = objectFile{id, object.Size()}
-			layout, err = segment.MeasureArchiveFile(ctx, input, id.Hash, bucket.SizeBytes)
+			if segment.IsArchiveFile(prefix) {
+				layout, err = segment.MeasureVerbatimFile(ctx, input, id.Hash)
+			} else {
+				layout, err = segment.MeasureArchiveFile(ctx, input, id.Hash, bucket.SizeBytes)
+			}
 			return err
 		})
 	})

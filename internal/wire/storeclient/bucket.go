@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -21,6 +22,8 @@ const (
 	BucketsPath = "/store/buckets"
 	// RaceSuffix, after the hash in a POST, loads the bucket for as long as the request lasts.
 	RaceSuffix = "/race"
+	// CheckSuffix, after the hash in a POST, starts a check of the segment that has the bucket.
+	CheckSuffix = "/check"
 	// ScopeParameter, in a GET, is a BucketScope.
 	ScopeParameter = "scope"
 	// PeerParameter is the address of a store that may have the bucket in its cache.
@@ -154,7 +157,7 @@ func (c *Client) FetchBucket(ctx context.Context, routes []BucketRoute, hash cha
 	err := fmt.Errorf("fetch bucket %s: no store is connected: %w", hash, ErrNotFound)
 	for _, route := range routes {
 		path := fmt.Sprintf("%s/%s?%s=%s&%s", BucketsPath, hash, ScopeParameter, scope, route.encodeParameters())
-		if err = c.fetch(ctx, route.Address, path, func(transfer *download) error { return consume(transfer) }); err == nil || ctx.Err() != nil {
+		if err = c.fetchBucket(ctx, route.Address, path, hash, consume); err == nil || ctx.Err() != nil {
 			break
 		}
 		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrMirrorsUnavailable) {
@@ -167,7 +170,17 @@ func (c *Client) FetchBucket(ctx context.Context, routes []BucketRoute, hash cha
 // FetchSegmentBucket is FetchBucket from the segment of checkpoint on the store at address. A broken transfer is resumed.
 func (c *Client) FetchSegmentBucket(ctx context.Context, address string, hash chain.Hash, checkpoint chain.Sequence, consume func(compressed io.Reader) error) error {
 	path := fmt.Sprintf("%s/%s?%s=%d", BucketsPath, hash, CheckpointParameter, checkpoint)
-	return c.fetch(ctx, address, path, func(transfer *download) error { return consume(transfer) })
+	return c.fetchBucket(ctx, address, path, hash, consume)
+}
+
+// fetchBucket tells the store if it has sent another bucket than that with hash. It checks only page checksums when it serves one.
+func (c *Client) fetchBucket(ctx context.Context, address, path string, hash chain.Hash, consume func(compressed io.Reader) error) error {
+	err := c.fetch(ctx, address, path, func(transfer *download) error { return consume(transfer) })
+	if archive.IsWrongBucket(err) {
+		checkPath := fmt.Sprintf("%s/%s%s", BucketsPath, hash, CheckSuffix)
+		_, _ = c.post(ctx, BucketRoute{Address: address}, checkPath, nil) // Otherwise the next reader reports it.
+	}
+	return err
 }
 
 // post returns the whole reply to an idempotent POST.
