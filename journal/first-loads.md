@@ -60,6 +60,28 @@ For 512 workers that is about 1 GB from each old bucket, or 12 s on the busiest 
 In a sync of the cut-down chain on 100 workers, 36 merged replies replaced 369, and all lookups' replies fell from 310 to 291 MB. Offers are 25 MB of those now (measured, one run each).
 A long chunk has no neighbors to share with, and asks each bucket itself.
 
+## On 175 workers
+
+One run for each row, on separate machines. The host took 3 to 5 of the 8 cores of several mirror machines in the first two, and each holds an eighth of the files of every mirror.
+
+| Run | Half; 90% of the workers closed a ledger | Last snap of level 7 | GB from mirrors |
+|---|---|---|---|
+| Public, with the changes above, and cold mirrors | 48.5; 59 s | 53 s | 57.1 |
+| The same, with warm mirrors | 22.5; 42.5 s | 30 s | 52.8 |
+| Mainnet, with the two changes below | 19; 32.5 s | 17 s | 52.5, and 29.1 from a lake without faults |
+
+So the emulation's gain was not measured: the earlier runs had 27 and 34 s, and 19 and 30 s. It had left out the mirrors, which were the limit. In the second run they sent 1.8 GB/s for the first 16 s, and the stores got
+under a third of that. The rest went to the workers' own levels and their prepared input.
+
+Most loads had ended after 10 to 17 s. A few took 20 to 40 s, and every later chunk waited for those. In the first run, 17 of the 20 slowest were files of the slowest mirror machine. A full mirror divides its bandwidth by connection,
+and a stripe's window shrinks to one or two pieces when they arrive slowly. A load for which a worker waits now keeps 24 pieces in flight, and a worker prepares its input over two connections instead of four.
+In the third run the stores received 67 MB/s each in the first 10 s, instead of 35. Its chain and its mirror machines were others, so that is no comparison.
+
+A store also forgot a lost race after a minute, and loaded the bucket again while a late split waited 4 s for it. It now refers to the winner for 15 minutes.
+
+In the third run, the chunks above ledger 1.83M still waited until 29 s, probably for a scanned bucket of level 8 or 9. The offers of a first start took 1 to 3 s. Of 319 misses, 301 were config settings, about two for each start from protocol 20.
+Its workers then waited for the lake for a quarter of the time, and were split 231 times, which cost mirror bytes. That lake had one front machine, which served about 5,000 requests a second; the cause was not proven.
+
 ## Not built
 
 | Option | Why not |
