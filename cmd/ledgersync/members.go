@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +20,7 @@ func init() {
 }
 
 // removalTimeout bounds the removal of lost members, which includes a cold start.
-const removalTimeout = time.Minute
+const removalTimeout = 48 * protocol.FailureTimeout
 
 func newStoreAddCommand() *cobra.Command {
 	const confirmation = "The store is a member. Add its name to store_names too, so that it is known even if older disks are restored."

@@ -11,13 +11,14 @@ import (
 	"ledgersync/internal/query/horizon"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
 	// feedPollInterval is how often the feed loads the store's watermark, which is one atomic read.
 	feedPollInterval = 10 * time.Millisecond
 	// feedQuorumInterval is how long the feed takes silence for the absence of a new ledger, before it asks a quorum.
-	feedQuorumInterval = 2 * time.Second
+	feedQuorumInterval = 8 * protocol.HeartbeatInterval
 	// maxFeedLedgers bounds the ledgers that the feed keeps. After a larger step of the watermark, each stream reads its own records.
 	maxFeedLedgers = 16
 	// feedExpansion is the memory of a ledger with its decoded transactions and encoded records, over that of the ledger.

@@ -12,6 +12,7 @@ import (
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
@@ -20,8 +21,8 @@ import (
 const (
 	// copyConcurrency is enough for the copies of small segments to share their syncs.
 	copyConcurrency = 16
-	minWriteBackoff = time.Second
-	maxWriteBackoff = time.Minute
+	minWriteBackoff = maxWriteBackoff / 60
+	maxWriteBackoff = vfs.RecoveryTimeout
 )
 
 // copyQueue holds the copies that wait or run, and the results that are not reported yet.

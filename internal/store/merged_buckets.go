@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/deeplevels"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -21,9 +22,9 @@ import (
 
 const (
 	// mergePlanTimeout bounds the search for the inputs of a bucket, which delays its fetch from the mirrors.
-	mergePlanTimeout = 2 * time.Second
+	mergePlanTimeout = httpclient.StallTimeout / 5
 	// inputLoadTimeout ends the wait for the inputs, since false state files could make two merges wait for each other.
-	inputLoadTimeout = time.Minute
+	inputLoadTimeout = 6 * httpclient.StallTimeout
 	// maxAwaitedInputLevel is the deepest level whose snaps a merge waits for. They load in a few seconds.
 	// A segment would wait a third longer for the object of a larger merge; see journal/mirror-bytes.md.
 	maxAwaitedInputLevel = 7

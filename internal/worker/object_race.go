@@ -19,7 +19,7 @@ const (
 	// raceInterval is the time over which the rate of a transfer is measured.
 	raceInterval = 2 * time.Second
 	// maxObjectLag is how long a transfer may need for the bytes that its source has already.
-	maxObjectLag = 8 * time.Second
+	maxObjectLag = 4 * raceInterval
 	// maxRivalLagRatio is the part of the first transfer's lag up to which a rival continues.
 	// A rival that wins costs a later move into the replica group, so it must gain more than noise.
 	maxRivalLagRatio = 0.75

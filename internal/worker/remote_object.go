@@ -19,7 +19,7 @@ import (
 
 // objectRetryInterval paces the attempts to start an object while its bucket loads.
 // They fail until the load has passed the size that needs one.
-const objectRetryInterval = time.Second
+const objectRetryInterval = maxStoreBackoff
 
 // objectPreparation is the work of the stores on the object of a remoteBucket, ahead of the upload of its segment.
 type objectPreparation struct {

@@ -19,7 +19,7 @@ const (
 	// A process that exits by itself sooner than stableDuration is restarted with a growing delay.
 	stableDuration  = 5 * time.Second
 	minRestartDelay = 20 * time.Millisecond
-	maxRestartDelay = 5 * time.Second
+	maxRestartDelay = stableDuration
 	// maxStartFailures is how often a process may fail before it was ever stable.
 	maxStartFailures = 5
 	// exitUsage is the exit code of a role that refuses its configuration.

@@ -19,7 +19,7 @@ const (
 	retainedWorkers = 2
 	// releaseDelay is how long the node has no backlog before the other workers are released.
 	releaseDelay       = 4 * protocol.HeartbeatInterval
-	releaseGracePeriod = 5 * time.Second
+	releaseGracePeriod = 5 * releaseDelay
 	// backlogSegments is the amount of unfinished work above which the released workers return.
 	backlogSegments = 16
 	// leaderWarningInterval is how often the absence of a leading coordinator is reported.

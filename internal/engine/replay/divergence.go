@@ -8,16 +8,16 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
-	"time"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
 // resultsTimeout bounds the fetch for a divergence report. A ledger at the tip has no results file yet.
-const resultsTimeout = 5 * time.Second
+const resultsTimeout = httpclient.StallTimeout / 2
 
 // addResultDifference names, in a divergence of a ledger among inputs, the first
 // transaction whose computed result differs from the archive's.

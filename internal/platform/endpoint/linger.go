@@ -8,7 +8,7 @@ import (
 
 // These bound the input that a closed connection discards.
 const (
-	lingerTimeout  = 10 * time.Second
+	lingerTimeout  = readTimeout
 	maxLingerBytes = 64 << 20
 )
 

@@ -11,7 +11,7 @@ import (
 // A client must receive each writeBlockBytes of a reply within defaultWriteTimeout.
 const (
 	writeBlockBytes     = 128 << 10
-	defaultWriteTimeout = 30 * time.Second
+	defaultWriteTimeout = 3 * readTimeout
 )
 
 // writeBlocks closes the connection if a block exceeds the listener's write timeout. That

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -16,7 +17,7 @@ const maxRefetchRounds = 3
 
 // gapAvoidanceTime is how long no checkpoint begins at a source that could not complete one. A source that
 // lacks 2% of its objects fails three checkpoints in four, and most of each is then fetched twice.
-const gapAvoidanceTime = time.Minute
+const gapAvoidanceTime = 6 * httpclient.StallTimeout
 
 // hasRecentGap reports whether a checkpoint should begin at another source than m.
 func (m *member) hasRecentGap() bool {

@@ -19,6 +19,7 @@ import (
 
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/coreslot"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -26,7 +27,7 @@ import (
 
 const (
 	// defaultStallTimeout abandons a fetch, so that the workers ask another store or the mirrors.
-	defaultStallTimeout = 20 * time.Second
+	defaultStallTimeout = 2 * httpclient.StallTimeout
 	// useTimeout is how long after its last use a bucket is safe from eviction by another.
 	// Evicting one that a running chunk queries would load it again for each request.
 	useTimeout = time.Minute

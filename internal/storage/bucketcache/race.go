@@ -18,7 +18,7 @@ import (
 // One that the mirrors make slow is not, since a second download would only take bandwidth from the first. See journal/served-buckets.md.
 const (
 	// raceInterval is the time over which the rate of a load is measured.
-	raceInterval = 2 * time.Second
+	raceInterval = defaultStallTimeout / 10
 	// minLoadBytesPerSecond is about half of what one core loads.
 	minLoadBytesPerSecond = 100 << 20
 	// minRivalSpeedup is how much faster a rival must be to continue.

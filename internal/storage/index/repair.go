@@ -13,13 +13,14 @@ import (
 
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/storage/vfs"
 )
 
 const (
 	// maxForegroundLoads bounds the runs that Open waits for. It exceeds those that a restart loses from memory.
 	maxForegroundLoads = 256
 	// unreadableTimeout is how long the reads of a file fail before a replacement is built.
-	unreadableTimeout = time.Minute
+	unreadableTimeout = vfs.RecoveryTimeout
 )
 
 // isDamage tells wrong or deleted content from a failed read, which may succeed later.

@@ -9,11 +9,12 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/storage/vfs"
 )
 
 const (
-	minRetryDelay = time.Second
-	maxRetryDelay = time.Minute
+	minRetryDelay = maxRetryDelay / 60
+	maxRetryDelay = vfs.RecoveryTimeout
 )
 
 // retryState is the exponential backoff of work that keeps failing.

@@ -8,11 +8,14 @@ import (
 	"time"
 )
 
+// RecoveryTimeout is how long a disk may take to recover from a fault. The timers of its retries and repairs derive from it.
+const RecoveryTimeout = time.Minute
+
 const (
 	// busyTimeoutFactor multiplies the timeout of an operation while other syncs complete.
 	busyTimeoutFactor = 4
 	// slowDiskDuration is how long a raised timeout lasts after the last slow operation.
-	slowDiskDuration = time.Minute
+	slowDiskDuration = RecoveryTimeout
 	maxDoublingCount = 10
 	// slowReportDuration is how long GetSlowCallTime reports a slow operation. It exceeds the interval between two ledgers.
 	slowReportDuration = 10 * time.Second

@@ -20,7 +20,7 @@ import (
 const (
 	pipelinePath = "/ledgersync.Store/Pipeline"
 	// silenceCheckInterval is how often a wait checks whether only silent peers remain.
-	silenceCheckInterval = 100 * time.Millisecond
+	silenceCheckInterval = readTimeout / 50
 )
 
 // isPipelined reports whether the reply to request is small, and takes less than readTimeout.

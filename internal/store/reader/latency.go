@@ -39,7 +39,7 @@ const (
 	// negligibleLatency is added to the latencies that are compared, so that the noise of a fast network changes no route.
 	negligibleLatency = 5 * time.Millisecond
 	// latencyLifetime is the age at which the latency of a slow peer is measured again by a probe.
-	latencyLifetime = time.Second
+	latencyLifetime = avoidDuration
 )
 
 // peerLatency is the moving mean of the time that one peer takes for small calls. Reads

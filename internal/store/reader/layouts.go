@@ -27,7 +27,7 @@ const (
 	// maxResultCount bounds the results in memory, which matter if the disk cannot save them.
 	maxResultCount = 16
 	// layoutPollInterval separates the requests for a layout that is being measured. Each is answered at once, so none is hedged.
-	layoutPollInterval = 50 * time.Millisecond
+	layoutPollInterval = readTimeout / 100
 	// maxWindowBlockCount bounds the cores that compress for one download.
 	maxWindowBlockCount = 8
 )

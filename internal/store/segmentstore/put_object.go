@@ -8,10 +8,11 @@ import (
 
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 // brokenTransferTimeout lets the handler of a connection that has just broken end, so that its sender can resume.
-const brokenTransferTimeout = time.Second
+const brokenTransferTimeout = 4 * protocol.HeartbeatInterval
 
 // GetObjectOffset returns where a transfer of an object of sizeBytes can resume.
 func (s *Store) GetObjectOffset(id segment.ObjectID, sizeBytes int64) int64 {

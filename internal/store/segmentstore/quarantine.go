@@ -23,7 +23,7 @@ import (
 const (
 	quarantineDirectoryName = "quarantine"
 	// unreadableTimeout is how long the reads of a segment fail before it is replaced.
-	unreadableTimeout = time.Minute
+	unreadableTimeout = vfs.RecoveryTimeout
 )
 
 // suspects holds the segments whose reads have failed.
