@@ -40,6 +40,7 @@ publishes each checkpoint, and serves the archive under /archive/.`,
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:0", "`HOST:PORT` to serve on; port 0 selects a free port")
 	flags.StringVar(&options.PublishDirectory, "publish", "", "`directory` for new checkpoints, so that DIR stays unmodified (default DIR/archive)")
 	flags.StringVar(&options.ArchiveURL, "archive-url", "", "`URL` of a mirror without faults, if DIR holds one shard")
+	flags.StringVar(&options.BucketDirectory, "bucket-directory", "", "`directory` for the buckets of a state that exceeds memory")
 	flags.IntVar(&options.RetentionLedgers, "retention", network.DefaultRetentionLedgers, "number of recent `ledgers` that getLedgers serves")
 	cobra.CheckErr(command.MarkFlagRequired("data"))
 	return command

@@ -87,7 +87,7 @@ func closeChain(ctx context.Context, options StreamOptions, stateDirectory strin
 	progress func(Progress)) (*chainSummary, error) {
 	defer os.RemoveAll(stateDirectory)
 	var err error
-	options.Buckets, err = openBuckets(&options.Chain, stateDirectory)
+	options.Buckets, err = OpenBuckets(&options.Chain, stateDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -21,8 +21,8 @@ func estimateMaxStateBytes(parameters *scenario.Chain) int64 {
 	return int64(stateBytesPerItem * (sumLoad(*parameters, 1, parameters.Ledgers) + float64(parameters.Accounts)))
 }
 
-// openBuckets opens the directory for the large buckets of a chain.
-func openBuckets(parameters *scenario.Chain, directory string) (*bucketlist.Directory, error) {
+// OpenBuckets opens the directory for the large buckets of a chain.
+func OpenBuckets(parameters *scenario.Chain, directory string) (*bucketlist.Directory, error) {
 	return bucketlist.OpenDirectory(directory, bucketlist.DirectoryOptions{
 		MaxUnreferencedBytes: 1, MaxMemoryBucketBytes: maxMemoryBucketBytes,
 		ArenaBytes: int(min(machine.GetMemoryBytes()/arenaMemoryDivisor, estimateMaxStateBytes(parameters))),

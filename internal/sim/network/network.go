@@ -43,6 +43,8 @@ type Options struct {
 	// PublishDirectory gets the checkpoints after the generated ones, as an
 	// overlay of the archive. If empty, they go into the archive itself.
 	PublishDirectory string
+	// BucketDirectory, if set, holds the large buckets of the state. Otherwise they are in memory.
+	BucketDirectory string
 	// RetentionLedgers is the number of ledgers that getLedgers serves; 0 selects the default.
 	RetentionLedgers int
 	// PublishLedger, unless it is nil, receives each ledger that closes after Open. By default a chain
@@ -120,7 +122,7 @@ func Open(ctx context.Context, options Options) (*Network, error) {
 		directories = append(directories, options.ArchiveURL)
 	}
 	start := (tip - min(tip, chain.Sequence(options.RetentionLedgers))).LastCheckpoint()
-	network.stream, err = generator.OpenStream(ctx, generator.StreamOptions{
+	network.stream, err = openStream(ctx, options.BucketDirectory, generator.StreamOptions{
 		Chain: manifest.Chain, Start: start, ArchiveDirectories: directories, HasMeta: true,
 	})
 	if err != nil {
@@ -135,6 +137,15 @@ func Open(ctx context.Context, options Options) (*Network, error) {
 		}
 	}
 	return network, nil
+}
+
+func openStream(ctx context.Context, bucketDirectory string, options generator.StreamOptions) (_ *generator.Stream, err error) {
+	if bucketDirectory != "" {
+		if options.Buckets, err = generator.OpenBuckets(&options.Chain, bucketDirectory); err != nil {
+			return nil, err
+		}
+	}
+	return generator.OpenStream(ctx, options)
 }
 
 // readPublishedCheckpoint returns the ledger of the root state in directory, or 0 if it has none.

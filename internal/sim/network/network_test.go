@@ -176,3 +176,21 @@ func TestMirrorServesTheLakeObjectsOfLiveLedgers(t *testing.T) {
 		t.Errorf("the object of ledger 101 differs from its meta, error %v", err)
 	}
 }
+
+func TestStateInABucketDirectoryGivesTheSameLedgers(t *testing.T) {
+	generated := generatortest.Generate(t, 700, 3)
+	bucketDirectory := t.TempDir() + "/buckets"
+	inMemory, _ := startNetwork(t, Options{Directory: generated.Directory, PublishDirectory: t.TempDir()})
+	onDisk, _ := startNetwork(t, Options{Directory: generated.Directory, PublishDirectory: t.TempDir(), BucketDirectory: bucketDirectory})
+	for range 100 {
+		if err := errors.Join(inMemory.CloseLedger(t.Context()), onDisk.CloseLedger(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if expected, actual := inMemory.GetTip().Hash, onDisk.GetTip().Hash; actual != expected {
+		t.Errorf("expected the tip %s, actual %s", expected, actual)
+	}
+	if _, err := os.Stat(bucketDirectory); err != nil {
+		t.Errorf("expected the bucket directory, actual %v", err)
+	}
+}
