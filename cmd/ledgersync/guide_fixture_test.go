@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -240,6 +242,10 @@ func startLoadBalancer(t *testing.T) *loadBalancer {
 	balancer := new(loadBalancer)
 	server := httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
+			// The server closes the original body once the reply starts, and a transport that still reads it then closes its connection.
+			if body, err := io.ReadAll(request.In.Body); err == nil && len(body) > 0 {
+				request.Out.Body = io.NopCloser(bytes.NewReader(body))
+			}
 			targets := *balancer.targets.Load()
 			target := targets[balancer.requestCount.Add(1)%int64(len(targets))]
 			parsed, _ := url.Parse(target) // A process has printed it.
