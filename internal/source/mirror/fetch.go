@@ -125,7 +125,7 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
 	now := time.Now()
-	needsAttempt := true
+	needsAttempt := len(f.running) == 0 || f.canHedge(now)
 	for index := 0; index < len(f.running); index++ { // An observation may remove later elements.
 		t := f.running[index]
 		if t.holdsSlot {

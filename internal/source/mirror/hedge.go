@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/platform/wait"
 )
 
 // A transfer is late when it has waited for its next block several times as long as
@@ -74,6 +75,16 @@ func (t *transfer) hasFairShare() bool {
 	otherBytes := current.mirrorBytes - start.mirrorBytes - ownBytes
 	otherCount := int64(t.mirror.inFlight - 1)
 	return ownBytes > 0 && otherBytes > 0 && hedgeFactor*ownBytes*otherCount >= otherBytes
+}
+
+// canHedge reports whether f may add a transfer to those that run, if all are late. A file may be slow from every mirror, and
+// requests must not multiply then. So only the piece that delays the consumer is hedged, and each hedge doubles the time to the next.
+func (f *fetch) canHedge(now time.Time) bool {
+	if f.piece != nil && !f.piece.isAwaited.Load() {
+		return false
+	}
+	hedgeCount := len(f.running) - 1
+	return now.Sub(f.running[hedgeCount].start) >= wait.ComputeBackoff(minHedgeDelay, stallTimeout/2, hedgeCount)
 }
 
 // observeTransfer aborts t if it has stalled, and reports whether it has just been found late. It requires Pool.mutex.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/stellar/archive"
@@ -27,7 +28,7 @@ const (
 	minReadAheadPieces = 16
 	// urgentPieceCount pieces of an urgent file are in flight however slowly they arrive. A full
 	// mirror divides its bandwidth by connection, and every worker has several; see journal/first-loads.md.
-	urgentPieceCount = 24
+	urgentPieceCount = 8
 )
 
 var (
@@ -48,6 +49,8 @@ type piece struct {
 	source  *mirror
 	err     error
 
+	// isAwaited is set once the consumer has read all earlier pieces.
+	isAwaited   atomic.Bool
 	isReadAhead bool // it holds an element of Pool.readAheadSlots
 }
 
@@ -155,6 +158,7 @@ func (s *stripe) Read(buffer []byte) (int, error) {
 
 func (s *stripe) takePiece() {
 	next := s.pending[0]
+	next.isAwaited.Store(true)
 	s.head.beginWait()
 	<-next.done
 	s.head.endWait(0, nil)

@@ -134,6 +134,49 @@ func (w *abortingWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
+// The mirrors share a slow backend for one file, while the fast replies for others keep the hedge delay short.
+func TestBucketThatIsSlowFromEveryMirrorIsNotRequestedManyTimes(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, func(t *bubble.T) {
+		const pieceCount, pieceTime, mirrorCount = 32, 3 * time.Second, 6
+		slow, fast := newTestBucket(t, pieceCount<<20), newTestBucket(t, 1<<19)
+		slowFile := archive.File{Category: archive.CategoryBucket, Bucket: sha256.Sum256(slow.content)}
+		fastFile := archive.File{Category: archive.CategoryBucket, Bucket: sha256.Sum256(fast.content)}
+		var requestCount atomic.Int32
+		serve := func(writer http.ResponseWriter, request *http.Request) {
+			if !strings.HasSuffix(request.URL.Path, slowFile.Path()) {
+				fast.serve(writer, request)
+				return
+			}
+			requestCount.Add(1)
+			time.Sleep(pieceTime)
+			slow.serve(writer, request)
+		}
+		var urls []string
+		for range mirrorCount {
+			urls = append(urls, startServer(t, serve))
+		}
+		pool, result := newPool(t, newConfig(urls...)), make(chan error, 1)
+		go func() {
+			_, err := pool.Fetch(t.Context(), mirror.Request{File: slowFile, IsUrgent: func() bool { return true }}, discardContent)
+			result <- err
+		}()
+		for len(result) == 0 {
+			_, err := pool.Fetch(t.Context(), mirror.Request{File: fastFile}, discardContent)
+			requireNoError(t, err)
+			time.Sleep(20 * time.Millisecond)
+		}
+		if requireNoError(t, <-result); requestCount.Load() > 2*pieceCount {
+			t.Errorf("requests for %d pieces: expected at most %d, actual %d", pieceCount, 2*pieceCount, requestCount.Load())
+		}
+	})
+}
+
+func discardContent(content io.Reader) error {
+	_, err := io.Copy(io.Discard, content)
+	return err
+}
+
 func TestUrgentBucketHasManyPiecesInFlightFromSlowMirrors(t *testing.T) {
 	t.Parallel()
 	bubble.Run(t, func(t *bubble.T) {
@@ -146,10 +189,7 @@ func TestUrgentBucketHasManyPiecesInFlightFromSlowMirrors(t *testing.T) {
 		pool, startTime := newPool(t, newConfig(startServer(t, serve), startServer(t, serve))), time.Now()
 		request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: sha256.Sum256(bucket.content)}}
 		request.IsUrgent = func() bool { return true }
-		_, err := pool.Fetch(t.Context(), request, func(content io.Reader) error {
-			_, err := io.Copy(io.Discard, content)
-			return err
-		})
+		_, err := pool.Fetch(t.Context(), request, discardContent)
 		if requireNoError(t, err); time.Since(startTime) > 4*pieceTime {
 			t.Errorf("time for %d pieces of %v each: expected at most %v, actual %v", pieceCount, pieceTime, 4*pieceTime, time.Since(startTime))
 		}
