@@ -39,6 +39,7 @@ func startObjectWriter(space *reservation, id segment.ObjectID, offset int64, ou
 	s, w := space.store, &objectWriter{space: space, id: id, output: diskWriter{output}, followedPath: followedPath}
 	w.block, w.spareBlock = objectBlockPool.Get().(*[objectBlockBytes]byte)[:0], objectBlockPool.Get().(*[objectBlockBytes]byte)[:0]
 	w.sizeBytes.Store(offset)
+	space.waitForWrite = w.waitForBlockWrite
 	s.objects.mutex.Lock()
 	defer s.objects.mutex.Unlock()
 	s.objects.writers = append(s.objects.writers, w)

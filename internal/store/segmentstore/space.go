@@ -84,6 +84,8 @@ func (s *Store) GetSpareBytes() int64 {
 type reservation struct {
 	store                                  *Store
 	sizeBytes, admittedBytes, writtenBytes int64
+	// waitForWrite, if not nil, ends a write in the background. Until then its bytes count both as reserved and as used.
+	waitForWrite func() error
 }
 
 // reserveSpace admits a file of sizeBytes, which is at most 0 if it is unknown. Unless it fails, the caller must call release.
@@ -99,7 +101,12 @@ func (r *reservation) grow(addedBytes int64) error {
 	s := r.store
 	s.space.unwrittenBytes.Add(addedBytes)
 	// If the free space is unknown, the write decides.
-	if freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory); err == nil && freeBytes < s.computeRequiredBytes(0) {
+	freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory)
+	if freeBytes < s.computeRequiredBytes(0) && r.waitForWrite != nil {
+		_ = r.waitForWrite() // Its error is sticky.
+		freeBytes, err = s.options.FS.GetFreeBytes(s.options.Directory)
+	}
+	if err == nil && freeBytes < s.computeRequiredBytes(0) {
 		s.space.unwrittenBytes.Add(-addedBytes)
 		return s.markFull(r.sizeBytes+addedBytes, fmt.Errorf("%s free", humanize.IBytes(freeBytes)))
 	}
