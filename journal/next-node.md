@@ -20,8 +20,9 @@ Its risk is that a failed substitution passes an empty value, so an empty `--exp
 Behind a load balancer, a client reads the watermark, a paged statement and `getEvents`, all with `min_ledger`, and a Horizon stream if the old node has one. It retries only after status 503.
 The test cuts the new node off from the network before the switch, so that it is behind, and requires a refusal. In the end the client's record must equal what the new node lists in one pass.
 
-In the runs that were read, the client crossed 48 to 74 ledgers with 745 to 1,022 events, and got 3 to 8 refusals. Ten runs of each test passed on a machine with a load average near 100.
+In the runs that were read, the client crossed 47 to 107 ledgers with 735 to 1,489 events, and got 2 to 13 refusals. Ten runs of each test passed on a machine with a load average near 100.
 The client closes each next ledger itself, so the test does not depend on the machine's speed.
+One later run under the race detector failed with a broken reply. The cause was the test's load balancer: `httputil.ReverseProxy` alone broke 25 of 60,000 replies to POST requests, and none once it buffered their bodies.
 
 ad0d03ff answers `min_ledger` with 400 under `/v1/`, and ignores it on `/rpc` and `/readyz`. So the load balancer must remove it. That is safe while the old node is the only target, since its own watermark never falls.
 Its cursors of statements, account history, holders, a ledger's transactions and `getEvents` continue on the new node. Those of a deposit search and of an issuer's own asset get 400, because those lists now have more rows.
