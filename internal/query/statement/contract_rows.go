@@ -21,7 +21,7 @@ type contractPosting struct {
 	Row
 	// contractID is that of the asset or the token.
 	contractID chain.Hash
-	// amount is signed. If Row.Type is TypeAdjustment, it is the balance in the meta instead.
+	// amount is signed. If Row.Type is TypeAdjustment, it is the balance to check against instead.
 	amount *big.Int
 }
 
@@ -58,7 +58,26 @@ func ExtractContractActivity(scope ContractScope, ledger chain.Sequence, closeTi
 			}
 		}
 	}
+	activity.deriveCheckedBalances()
 	return activity, nil
+}
+
+// deriveCheckedBalances gives each check the ledger's last balance less the movements that follow the check.
+// Only that balance is proven, so a meta source could otherwise add adjustments that cancel.
+func (a *ContractActivity) deriveCheckedBalances() {
+	balances := map[chain.Hash]*big.Int{}
+	for _, current := range a.postings {
+		if current.Type == TypeAdjustment {
+			balances[current.contractID] = current.amount
+		}
+	}
+	for index, current := range slices.Backward(a.postings) {
+		if balance := balances[current.contractID]; current.Type == TypeAdjustment {
+			a.postings[index].amount = balance
+		} else if balance != nil {
+			balances[current.contractID] = new(big.Int).Sub(balance, current.amount)
+		}
+	}
 }
 
 // listOwnTokenMovements returns the movements of tokens from or to holder.

@@ -58,7 +58,8 @@ func (d differences) addAmount(target holding, amount int64) {
 	}
 }
 
-// addSide adds one side of a movement. An issuer has no balance of its own asset, and that of a contract is not served.
+// addSide adds one side of a movement. An issuer has no balance of its own asset.
+// A contract's is served only as it is after the ledger, and as that less its movements.
 func (d differences) addSide(current *movement.Movement, holder movement.Address, amount int64) {
 	isIssuer := holder.Kind == strkey.VersionByteAccountID && current.Asset.IsIssuedBy(holder.Key)
 	if holder.Kind != 0 && holder.Kind != strkey.VersionByteContract && !isIssuer {

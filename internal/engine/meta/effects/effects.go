@@ -84,7 +84,8 @@ func (c *checker) checkTransaction(transaction *movement.Transaction) error {
 func checkUpgrades(meta []byte) (err error) {
 	visitErr := ledgerview.VisitLedgerMeta(meta, ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
 		isForeignCreation := change.IsCreation && change.GetEntryType() != xdr.LedgerEntryTypeConfigSetting
-		if change.Stage == ledgerview.StageUpgrade && (isForeignCreation || change.HasPreviousState() && change.ChangesBalance()) {
+		movesBalance := change.HasPreviousState() && change.ChangesBalance() || ledgerview.IsContractBalanceKey(change.Key)
+		if change.Stage == ledgerview.StageUpgrade && (isForeignCreation || movesBalance) {
 			err = cmp.Or(err, fmt.Errorf("an upgrade creates %s or changes its balance", describeEntry(change)))
 		}
 	}})
