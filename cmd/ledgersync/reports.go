@@ -218,11 +218,12 @@ func newHoldersCommand() *cobra.Command {
 		Example: "  ledgersync holders USDC:GA5Z... --at 2024-12-31 --node http://127.0.0.1:8000",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := checkAssetOrContract(arguments[0]); err != nil {
+			asset := strings.TrimSpace(arguments[0])
+			if err := checkAssetOrContract(asset); err != nil {
 				return newUsageError("%w", err)
 			}
 			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				notes, err := report.WriteHolders(command.Context(), client, arguments[0], parameters, output)
+				notes, err := report.WriteHolders(command.Context(), client, asset, parameters, output)
 				printNotes(command, notes)
 				return err
 			})

@@ -148,7 +148,7 @@ func (n reportNode) requireHoldersAddUp(asset string) {
 		}
 	}
 	token := findRow(t, n.readRows(arguments...), "source", "events")
-	requireFields(t, findRow(t, n.readRows("holders", token["asset"]), "account", token["account"]), token)
+	requireFields(t, findRow(t, n.readRows("holders", " "+token["asset"]+" "), "account", token["account"]), token)
 	n.start("statement", token["account"], "--asset", token["asset"]).
 		requireExit(t, exitSuccess, ",closing_balance,"+token["asset"]+",,"+token["balance"]+",", "sum of its transfer")
 	n.start("statement", token["account"]).requireExit(t, exitSuccess, "The token "+token["asset"]+" moved too")

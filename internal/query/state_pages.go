@@ -20,6 +20,8 @@ type statePage struct {
 	limit  int
 	// cursor is the ledger, so that all pages describe one state while the watermark moves, and position. Both are empty for the first page.
 	cursor, position string
+	// subject is set if the position has sums.
+	subject string
 }
 
 // parseStatePage reads the parameters ledger, at, limit and cursor.
@@ -44,6 +46,16 @@ func (h *Handler) parseStatePage(ctx context.Context, parameters url.Values, max
 	return page, err
 }
 
+// setSubject makes the cursors of p valid only for the sums of subject. It precedes the use of the position.
+func (p *statePage) setSubject(subject string) error {
+	if p.subject = subject; p.cursor == "" {
+		return nil
+	}
+	content, err := removeCursorChecksum(p.cursor, subject)
+	_, p.position, _ = strings.Cut(content, "-")
+	return err
+}
+
 // scanPosition reads the fields of a position that was printed with format. It leaves them unchanged for the first page.
 func (p *statePage) scanPosition(format string, fields ...any) error {
 	if p.cursor != "" && scanCursor(p.position, format, fields...) != nil {
@@ -57,7 +69,11 @@ func (p *statePage) formatCursor(isLast bool, format string, fields ...any) *str
 	if isLast {
 		return nil
 	}
-	return new(fmt.Sprint(p.ledger, "-", fmt.Sprintf(format, fields...)))
+	cursor := fmt.Sprint(p.ledger, "-", fmt.Sprintf(format, fields...))
+	if p.subject != "" {
+		cursor = appendCursorChecksum(cursor, p.subject)
+	}
+	return &cursor
 }
 
 // scanCursor reads the fields of a cursor that was printed with format.

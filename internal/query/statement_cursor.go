@@ -20,13 +20,16 @@ func (r *statementRequest) getCursorFormat() string {
 }
 
 // parseCursor sets the position of r, which must be within r.ledgers.
-func (r *statementRequest) parseCursor(cursor string) error {
+func (r *statementRequest) parseCursor(cursor string) (err error) {
 	var last chain.Sequence
-	fields := []any{&last, &r.start, &r.skipCount}
+	content, fields := cursor, []any{&last, &r.start, &r.skipCount}
 	if r.isToken() {
 		fields = append(fields, &r.firstUnsummed, r.tokenBalance)
+		if content, err = removeCursorChecksum(cursor, formatTokenSubject(r.token, r.account)); err != nil {
+			return err
+		}
 	}
-	if err := scanCursor(cursor, r.getCursorFormat(), fields...); err != nil {
+	if err := scanCursor(content, r.getCursorFormat(), fields...); err != nil {
 		return err
 	}
 	isValid := last == r.ledgers.Last && r.start >= r.ledgers.First-1 && r.start <= last+1 && r.skipCount >= 0 &&
@@ -40,10 +43,11 @@ func (r *statementRequest) parseCursor(cursor string) error {
 // formatCursor returns the cursor of the row that follows skipCount rows of the group of ledger. tokenBalance is that before the group.
 func (r *statementRequest) formatCursor(ledger chain.Sequence, skipCount int, tokenBalance *big.Int) *string {
 	fields := []any{r.ledgers.Last, max(ledger, r.ledgers.First-1), skipCount}
-	if r.isToken() {
-		fields = append(fields, ledger, tokenBalance)
+	if !r.isToken() {
+		return new(fmt.Sprintf(r.getCursorFormat(), fields...))
 	}
-	return new(fmt.Sprintf(r.getCursorFormat(), fields...))
+	cursor := fmt.Sprintf(r.getCursorFormat(), append(fields, ledger, tokenBalance)...)
+	return new(appendCursorChecksum(cursor, formatTokenSubject(r.token, r.account)))
 }
 
 // getRemainingLedgers returns the ledgers with the movements from the position on.

@@ -63,6 +63,9 @@ func (h *Handler) getSupply(ctx context.Context, request *http.Request) (any, er
 	for kind := range sums {
 		fields = append(fields, &sums[kind].stroops, &sums[kind].entryCount)
 	}
+	if err := page.setSubject(scan.asset.String()); err != nil {
+		return nil, err
+	}
 	if err := page.scanPosition(supplyPositionFormat, fields...); err != nil {
 		return nil, err
 	}

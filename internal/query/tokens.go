@@ -64,6 +64,10 @@ const (
 	tokenSumSeparator   = "_"
 )
 
+func formatTokenSubject(token, holder movement.Address) string {
+	return fmt.Sprintf("%s/%s", token, holder.Unmux())
+}
+
 func (s *tokenScan) formatPosition() string {
 	fields := []string{fmt.Sprintf(tokenPositionFormat, s.after, s.nextLedger)}
 	for _, counterpart := range s.sums.listCounterparts() {
@@ -73,8 +77,9 @@ func (s *tokenScan) formatPosition() string {
 }
 
 func (s *tokenScan) parsePosition(page *statePage) error {
-	if s.sums = (tokenSums{}); page.cursor == "" {
-		return nil
+	s.sums = tokenSums{}
+	if err := page.setSubject(formatTokenSubject(s.token, s.holder)); err != nil || page.cursor == "" {
+		return err
 	}
 	fields := strings.Split(page.position, tokenSumSeparator)
 	if scanCursor(fields[0], tokenPositionFormat, &s.after, &s.nextLedger) != nil {

@@ -44,6 +44,22 @@ func newContractEvent(contractID xdr.ContractId, name string, data xdr.ScVal, to
 	}}
 }
 
+func newContractDataEntry(contractID xdr.ContractId, key, value xdr.ScVal) *xdr.LedgerEntry {
+	return &xdr.LedgerEntry{Data: xdr.LedgerEntryData{Type: xdr.LedgerEntryTypeContractData, ContractData: &xdr.ContractDataEntry{
+		Contract: *newContractValue(contractID).Address, Key: key, Val: value, Durability: xdr.ContractDataDurabilityPersistent,
+	}}}
+}
+
+// newInstanceEntry returns the instance of a contract with name in its metadata.
+func newInstanceEntry(contractID xdr.ContractId, name string) *xdr.LedgerEntry {
+	return newContractDataEntry(contractID, xdr.ScVal{Type: xdr.ScValTypeScvLedgerKeyContractInstance}, xdr.ScVal{
+		Type: xdr.ScValTypeScvContractInstance, Instance: &xdr.ScContractInstance{
+			Executable: xdr.ContractExecutable{WasmHash: new(xdr.Hash)},
+			Storage:    *newMapValue(newField("METADATA", newMapValue(newField("name", newStringValue(name))))).Map,
+		},
+	})
+}
+
 // findCollidingContracts returns two contracts that share a member in the holders of a token.
 func findCollidingContracts() (first, second xdr.ContractId) {
 	contracts := map[uint64]xdr.ContractId{}
@@ -116,22 +132,11 @@ func TestContractBalanceHas128BitsAndOnlyAnAssetsContractWritesIt(t *testing.T) 
 	asset, wallet, impostorID := "EUR:"+issuer.Address(), newContractValue(xdr.ContractId{1}), xdr.ContractId{2}
 	assetID, err := xdr.MustNewCreditAsset("EUR", issuer.Address()).ContractID(c.passphrase)
 	requireNoError(t, err)
-	addEntry := func(contractID xdr.ContractId, key, value xdr.ScVal) {
-		c.callChanges = append(c.callChanges, xdr.LedgerEntryChange{Created: &xdr.LedgerEntry{Data: xdr.LedgerEntryData{
-			Type: xdr.LedgerEntryTypeContractData, ContractData: &xdr.ContractDataEntry{
-				Contract: *newContractValue(contractID).Address, Key: key, Val: value, Durability: xdr.ContractDataDurabilityPersistent,
-			},
-		}}})
-	}
+	balanceKey := xdr.ScVal{Type: xdr.ScValTypeScvVec, Vec: new(&xdr.ScVec{newSymbolValue("Balance"), wallet})}
+	balance := newMapValue(newField("amount", newAmountValue(1, 5)), newField("authorized", xdr.ScVal{B: new(true)}))
 	for _, contractID := range []xdr.ContractId{assetID, impostorID} {
-		addEntry(contractID, xdr.ScVal{Type: xdr.ScValTypeScvLedgerKeyContractInstance}, xdr.ScVal{
-			Type: xdr.ScValTypeScvContractInstance, Instance: &xdr.ScContractInstance{
-				Executable: xdr.ContractExecutable{WasmHash: new(xdr.Hash)},
-				Storage:    *newMapValue(newField("METADATA", newMapValue(newField("name", newStringValue(asset))))).Map,
-			},
-		})
-		addEntry(contractID, xdr.ScVal{Type: xdr.ScValTypeScvVec, Vec: new(&xdr.ScVec{newSymbolValue("Balance"), wallet})},
-			newMapValue(newField("amount", newAmountValue(1, 5)), newField("authorized", xdr.ScVal{B: new(true)})))
+		c.callChanges = append(c.callChanges, xdr.LedgerEntryChange{Created: newInstanceEntry(contractID, asset)},
+			xdr.LedgerEntryChange{Created: newContractDataEntry(contractID, balanceKey, balance)})
 	}
 	// The entry has 5 stroops that no event explains, as after a restoration at protocol 23.
 	c.finishWithContractCall(*wallet.Address, []xdr.ContractEvent{newContractEvent(assetID, "mint", newAmountValue(1, 0), wallet,

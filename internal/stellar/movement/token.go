@@ -61,12 +61,10 @@ func parseTokenEvent(event *xdr.ContractEvent, networkID chain.Hash) (_ TokenMov
 		return TokenMovement{}, false
 	}
 	first, second := newEventAddress(topics[1].Address), Address{}
-	if len(topics) > 2 {
+	holder := first
+	if len(topics) > 2 && topics[2].Address != nil { // The first is then the administrator, even if this one cannot hold a token.
 		second = newEventAddress(topics[2].Address)
-	}
-	holder := second
-	if second.Kind == 0 {
-		holder = first
+		holder = second
 	}
 	amount, muxedID := parseEventData(event.Body.V0.Data)
 	if _, isAssetEvent := getEventAsset(event, networkID); isAssetEvent || amount == nil || first.Kind == 0 {
@@ -84,5 +82,5 @@ func parseTokenEvent(event *xdr.ContractEvent, networkID chain.Hash) (_ TokenMov
 	case EventClawback:
 		parsed.Type, parsed.From = TypeTokenClawback, holder
 	}
-	return parsed, parsed.Type != ""
+	return parsed, parsed.From.Kind != 0 || parsed.To.Kind != 0
 }

@@ -225,6 +225,9 @@ func (b *Builder) addTransfer(contractID [32]byte, topics []xdr.ScValView) {
 		}
 		address := topic.MustAddress().MustRaw()
 		holder := [32]byte(address[len(address)-32:])
+		if !isAsset && topic.MustAddress().MustType() == xdr.ScAddressTypeScAddressTypeMuxedAccount {
+			b.addKey(NewAccountTopicKey(holder)) // by which its history finds the event
+		}
 		if !isAsset {
 			b.addTokenHolder(contractID, holder)
 		} else if topic.MustAddress().MustType() != xdr.ScAddressTypeScAddressTypeContract {
