@@ -8,3 +8,6 @@ func (h *Handler) GetGrantedBytes() int64 { return h.memory.GetUsedBytes() }
 
 // ExpirePages makes each scan end its page as early as it may.
 func (h *Handler) ExpirePages() { h.pageDuration = 0 }
+
+// AppendCursorChecksum completes a cursor with a sum.
+var AppendCursorChecksum = appendCursorChecksum

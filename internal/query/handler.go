@@ -116,6 +116,7 @@ type Handler struct {
 	shadows      segment.ShadowCache
 	// contractAssets has the asset of deployed contracts, which never changes. It is empty for a contract that is not an asset's.
 	contractAssets *lru.Cache[chain.Hash, ledgerview.Asset]
+	tokenRanges    *lru.Cache[tokenRangeKey, tokenRangeSums]
 
 	feed ledgerFeed
 	// knownAccounts has accounts that are participants of a stitched transaction, which they stay.
@@ -142,6 +143,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	h.operationCache = horizon.NewCache(options.MemoryBytes / operationCacheDivisor)
 	h.knownAccounts, _ = lru.New[[32]byte, struct{}](knownAccountCount) // fails only for a size below 1
 	h.contractAssets, _ = lru.New[chain.Hash, ledgerview.Asset](cachedContractCount)
+	h.tokenRanges, _ = lru.New[tokenRangeKey, tokenRangeSums](cachedTokenRangeCount)
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
 	h.handleJSON("GET /v1/watermark", costOfStatus, h.getWatermark)
 	h.handleJSON("GET /v1/ledgers/{sequence}", costOfLedger, h.getLedger)

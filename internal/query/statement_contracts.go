@@ -15,6 +15,9 @@ import (
 
 // This file reads the statement of a contract's assets, and anyone's statement of a SEP-41 token.
 
+// minTokenBatchSize is the number of ledgers in the first batch of a token's opening balance.
+const minTokenBatchSize = 4
+
 // readContractActivities yields the activity of each ledger that has one of keys.
 func (h *Handler) readContractActivities(ctx context.Context, request *statementRequest, keys []index.Key, within chain.Range,
 	window *readWindow) iter.Seq2[*statement.ContractActivity, error] {
@@ -26,7 +29,7 @@ func (h *Handler) readContractActivities(ctx context.Context, request *statement
 		})
 }
 
-// visitContractMovements is visitMovements for the ledgers with one of keys. It visits no row before request.start.
+// visitContractMovements is visitMovements for the ledgers with one of keys.
 func (h *Handler) visitContractMovements(ctx context.Context, request *statementRequest, keys []index.Key, within chain.Range,
 	visit visitRowsFunc, reconciler *statement.ContractReconciler) error {
 	var rows []statement.Row
@@ -39,15 +42,9 @@ func (h *Handler) visitContractMovements(ctx context.Context, request *statement
 		if rows, err = reconciler.AppendRows(rows[:0], activity); err != nil {
 			return err
 		}
-		if group.tokenBalanceAfter = reconciler.Holdings[0].Amount; activity.Ledger >= max(request.start, request.ledgers.First) {
-			group.rows = rows
-		}
+		group.rows, group.tokenBalanceAfter = rows, reconciler.Holdings[0].Amount
 		window.addLedger(group.rows)
 		request.addOmittedTokens(activity.OmittedTokens)
-		// The group of the ledger before the range is the opening balance.
-		if activity.Ledger == request.ledgers.First-1 {
-			continue
-		}
 		if err := visit(group); err != nil {
 			return err
 		}
@@ -73,13 +70,35 @@ func (h *Handler) visitBalanceRows(ctx context.Context, request *statementReques
 	})
 }
 
-// visitTokenStatement first sums the events from request.firstUnsummed on, in groups without rows.
+// sumTokenBalance returns the balance after ledger asOf. It visits a group without rows after each batch, at which a page may end.
+func (h *Handler) sumTokenBalance(ctx context.Context, request *statementRequest, asOf chain.Sequence, visit visitRowsFunc) (
+	*big.Int, error,
+) {
+	scan := tokenScan{
+		handler: h, asOf: asOf, token: request.token, holder: request.account.Unmux(),
+		nextLedger: request.firstUnsummed, sums: tokenSums{request.token: request.tokenBalance},
+	}
+	for batchSize := minTokenBatchSize; scan.nextLedger != 0 && scan.nextLedger <= asOf; batchSize = min(2*batchSize, maxFirstBatchSize) {
+		batch, err := scan.planBatch(ctx, batchSize, 1)
+		if err == nil {
+			scan.sums, err = scan.sumBatch(ctx, batch)
+		}
+		if err == nil && !batch.isLast {
+			err = visit(rowGroup{ledger: batch.nextLedger - 1, tokenBalanceAfter: scan.sums[request.token]})
+		}
+		if err != nil {
+			return nil, err
+		}
+		scan.nextLedger = batch.nextLedger
+	}
+	return scan.sums[request.token], nil
+}
+
 func (h *Handler) visitTokenStatement(ctx context.Context, request *statementRequest, visit visitRowsFunc) error {
-	reconciler := &statement.ContractReconciler{Holdings: []statement.Holding{{ContractID: request.token.Key, Amount: request.tokenBalance}}}
 	keys := []index.Key{index.NewHeldTokenList(request.account.Key).GetKey(index.ComputeMember(request.token.Key))}
 	remaining := request.getRemainingLedgers()
-	unsummed := chain.Range{First: request.firstUnsummed, Last: remaining.First - 1}
-	err := h.visitContractMovements(ctx, request, keys, unsummed, visit, reconciler)
+	balance, err := h.sumTokenBalance(ctx, request, remaining.First-1, visit)
+	reconciler := &statement.ContractReconciler{Holdings: []statement.Holding{{ContractID: request.token.Key, Amount: balance}}}
 	if err == nil && request.start < remaining.First {
 		err = h.visitBalanceRows(ctx, request, statement.TypeOpeningBalance, visit, reconciler)
 	}

@@ -46,6 +46,12 @@ func (s tokenSums) add(counterpart movement.Address, amount *big.Int) {
 	s[counterpart] = new(big.Int).Add(cmp.Or(s[counterpart], new(big.Int)), amount)
 }
 
+func (s tokenSums) addAll(other tokenSums) {
+	for counterpart, amount := range other {
+		s.add(counterpart, amount)
+	}
+}
+
 // listCounterparts returns the keys in the order of their members.
 func (s tokenSums) listCounterparts() []movement.Address {
 	members := make(map[movement.Address]uint64, len(s))
@@ -117,6 +123,8 @@ type tokenBatch struct {
 	// ranges has the ledgers in which the events of each member count.
 	ranges  map[uint64]chain.Range
 	ledgers []chain.Sequence
+	// cachedSums has the events between the position and ranges.
+	cachedSums tokenSums
 	// after and nextLedger are the position that follows.
 	after      uint64
 	nextLedger chain.Sequence
@@ -129,8 +137,10 @@ func (s *tokenScan) planBatch(ctx context.Context, ledgerCount, maxMembers int) 
 	if err != nil {
 		return nil, err
 	}
-	batch, within := &tokenBatch{ranges: map[uint64]chain.Range{}}, chain.Range{First: max(s.nextLedger, 1), Last: s.asOf}
+	batch := &tokenBatch{ranges: map[uint64]chain.Range{}, cachedSums: tokenSums{}}
+	within := chain.Range{First: max(s.nextLedger, 1), Last: s.asOf}
 	for _, candidate := range candidates {
+		within.First = s.addCachedRanges(batch.cachedSums, candidate.Member, within.First)
 		key := s.getList().GetKey(candidate.Member)
 		for sequence, err := range s.handler.backend.SearchLedgers(ctx, key, within, index.Ascending, ledgerCount+1-len(batch.ledgers)) {
 			if err != nil {
@@ -183,7 +193,7 @@ func (s *tokenScan) sumBatch(ctx context.Context, batch *tokenBatch) (tokenSums,
 			i++
 		}
 	}
-	sums := maps.Clone(s.sums)
+	sums := tokenSums{}
 	for found, err := range mapLedgers(ctx, sequences, func() int { return maxParallelReads },
 		func(ctx context.Context, sequence chain.Sequence) (ledgerMovements, error) {
 			movements, err := s.handler.readTokenMovements(ctx, cmp.Or(s.holder, s.token), sequence)
@@ -196,6 +206,9 @@ func (s *tokenScan) sumBatch(ctx context.Context, batch *tokenBatch) (tokenSums,
 			s.addMovement(sums, batch, found.sequence, &found.movements[i])
 		}
 	}
+	s.cacheIncompleteMember(batch, sums)
+	sums.addAll(batch.cachedSums)
+	sums.addAll(s.sums)
 	return sums, nil
 }
 

@@ -67,10 +67,10 @@ func TestForgedBalanceOfAContractDoesNotReachItsStatement(t *testing.T) {
 	for range parameters.Ledgers {
 		closed, err := stream.CloseLedger(t.Context())
 		requireNoError(t, err)
-		if closed.Snapshot.Release(); closed.Ledger.Sequence == 1 {
+		if closed.Snapshot.Release(); closed.Sequence == 1 {
 			continue
 		}
-		ledger, err := ledgermeta.Canonicalize(closed.Ledger.Meta)
+		ledger, err := ledgermeta.Canonicalize(closed.Meta)
 		requireNoError(t, err)
 		f, forged := &forger{t: t}, ledger
 		f.reset(&ledger)
