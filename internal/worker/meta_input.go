@@ -19,23 +19,21 @@ func (l *lease) limitMetaMemory(ctx context.Context) context.Context {
 }
 
 // fetchMeta sets Meta, which may be packed, in ledgers, which are anchored and within one checkpoint.
-// A lease that extends a short segment starts below the watermark, where no source may have the ledgers any more.
-// A follower usually does, so it asks the stores first.
-func (l *lease) fetchMeta(ctx context.Context, ledgers []chain.Ledger) (err error) {
+// A lease that extends a short segment starts below the watermark, where the stores' copy is the one that it must use.
+func (l *lease) fetchMeta(ctx context.Context, ledgers []chain.Ledger) error {
 	ctx = l.limitMetaMemory(ctx)
-	if l.Kind != protocol.LeaseFollow {
-		if err = l.node.meta.GetMeta(ctx, ledgers); err == nil || ctx.Err() != nil {
-			return err
-		}
+	if l.mayBeStitched(ledgers[0].Sequence) {
+		ledgers = ledgers[l.fillStitchedMeta(ctx, ledgers):]
 	}
-	switch count := l.fillStitchedMeta(ctx, ledgers); {
-	case count == len(ledgers):
+	if len(ledgers) == 0 {
 		return nil
-	case count == 0 && err != nil:
-		return err
-	default:
-		return l.node.meta.GetMeta(ctx, ledgers[count:])
 	}
+	return l.node.meta.GetMeta(ctx, ledgers)
+}
+
+// mayBeStitched reports whether the stores are asked for ledger. A follower may be ahead of the announced watermark.
+func (l *lease) mayBeStitched(ledger chain.Sequence) bool {
+	return l.Kind == protocol.LeaseFollow || ledger <= l.node.getStitchedLedger() || l.countStitchedLedgers(ledger) > 0
 }
 
 // fetchUpgradeCheckpoint sets Transactions in ledgers, which reach a protocol that the engine cannot execute. It also sets Meta from

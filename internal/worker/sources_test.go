@@ -8,12 +8,15 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -267,6 +270,29 @@ func TestLeasesReadStitchedLedgersFromTheStores(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestChunkDoesNotWaitForALakeForStitchedMeta(t *testing.T) {
+	f := newFixture(t, 383)
+	f.settings.Identity.Engine, f.settings.TransientTimeout = engine.NameMeta, time.Hour
+	lakeDirectory := t.TempDir()
+	f.addLake(f.chain, lakeDirectory)
+	var isDown atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isDown.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		http.ServeFile(writer, request, filepath.Join(lakeDirectory, request.URL.Path))
+	}))
+	t.Cleanup(server.Close)
+	f.settings.MetaSources[0].URL = server.URL
+	f.startWorker()
+	f.waitForResult(f.assignReplay(128, 383), protocol.OutcomeDone)
+	f.stores[0].stitchSegments(t, 383)
+	f.commands <- &protocol.WorkerCommand{StitchedLedger: 383}
+	isDown.Store(true)
+	f.waitForResult(f.assignReplay(128, 383), protocol.OutcomeDone)
 }
 
 // stitchSegments makes s serve the meta of its segments up to last, and forgets the segments.
