@@ -62,6 +62,34 @@ The scheduler no longer knows what a lease was told about clone sources. The lea
 ends a halt until it has been tried. The table of `TestFailureWithOutdatedCloneInputIsRetriedOnce` moved to `TestOnlyInputThatCanPassTheNextLedgerCountsAsAChangeOfSources`. One case changed: a source that reaches
 the follower's aligned range but not the failed checkpoint now costs one retry.
 
+## Third pass: every combination, with real processes
+
+A model that had written none of this ran `sync` on two chains of 1,023 ledgers, one with contracts, in about 120 combinations. One source had a needed file, or none, and each other one was absent, silent or answered 503.
+The sources were a mirror, a lake, an endpoint, a node, a backup and the node's own stores. Each time is measured once, on three shared cores, with a `transient_timeout` T of 60 s unless it says otherwise.
+
+| Fault | Before | Change | After |
+|---|---|---|---|
+| Only a lake has the ledgers of a header or transactions file | A halt | Each meta source is an optional source, after the stores and the network. Ledger 1 is computed | Synced |
+| A clone source is silent | The pool preferred it for header files even when it was demoted. Each cost a hedge delay, which those waits raised to 10 s and more. With two such sources a halt outlasted its repair by 46 s, and once by over 60 s | Demotion outweighs the preference | The halt ends after 0.5 s |
+| Several silent sources precede the one that has the ledgers | Only the delay after the mirrors was skipped, so each other source cost every read 2 s. Not synced after 50 s | The worker remembers which source has outrun one, and asks it beside the mirrors | 34 s |
+| The lake is silent for ledgers that are stitched | A chunk that extends a short segment waited T at each such checkpoint. No progress in 70 s, at T = 20 s | The stores are asked first | 9 s |
+| A mirror is silent for one file | The halt came at T + 41 to 46 s, against promise 5. T counted from the end of the first stall, and the last attempt could last 30 s | T counts from the start of the silence, and a later attempt has 10 s | T + 16 to 22 s |
+| The lake fails in the checkpoint of the upgrade to protocol 20 | The read of the input discarded the failure, and the engine waited again: 145 s with 503, 200 s with silence | The read reports a transient failure. The classic ledgers of that checkpoint then wait too | 61 s, and 98 s before the change above |
+
+Every halt named a file that no source had, and ended by itself. No status named a healthy worker or source.
+
+A lake is a source of its own, and not one of a pool, because a reader without anchors can reject a copy only after it has seen all of it. A lake of another chain would otherwise be chosen again.
+A worker reads at most two checkpoints at once from each, since their meta is several times the size of the files that it replaces. A silent lake now delays a halt at a missing file by T, since it may have the ledgers.
+
+These remain:
+
+| Remainder | Why |
+|---|---|
+| A new node waits for a silent source: 9 s for an endpoint, 18 s for a clone source, 31 s for all of them beside a good mirror | `sync` checks each for 3 s, and the leader gives a clone source 10 s, since a clone saves far more. The search for the passphrase no longer asks a silent endpoint twice |
+| The search for the passphrase asks no lake | It matters only if the mirrors lack the header files of both the lowest and the highest trusted hash. `--network-passphrase` avoids it |
+
+`restored_meta_source_waits_a_minute.py` needs a halt at a header file beside a lake. Its lake now lacks that batch too.
+
 ## What remains of the design, and why
 
 | Remainder | What was considered, by reading |

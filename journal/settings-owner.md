@@ -29,6 +29,7 @@ The plan was to find the passphrase and the segment size before a coordinator jo
 
 - A coordinator with an empty disk learns only from the consensus whether the node is new, and a cold start waits for that coordinator. A search before the join would make an existing node depend on its mirrors.
 - The search uses the stores: one that lost only its record has the identity, and their found segments can prove the passphrase.
+- `init` could pin both values, but a configuration of ad0d03ff need have neither, and `init` may run where no source is reachable. The search would have to stay for those.
 - A search between the election and the leadership would need its own status with the halt, `mirror add`, the audit report, the store commands and both kinds of session. That is a second leader, in place of four tests of `hasIdentity`.
 
 What did go is the assumed size with its confirmation: an unknown size is zero, and an identity is committed only by a leadership that was built with its size.
