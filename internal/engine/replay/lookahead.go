@@ -5,6 +5,7 @@ import (
 	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/state"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -53,10 +54,16 @@ func (c *closer) pinOfferDependencies() error {
 	if !c.list.IsShallow() {
 		return nil
 	}
-	prefetch := c.list.NewPrefetch(true)
-	if err := (&state.ReadSet{Sink: prefetch}).AddBestOfferDependencies(c.state); err != nil {
-		return err
-	}
-	prefetch.ExcludeLocalKeys(c.list)
-	return prefetch.Fetch(nil)
+	return c.state.FetchOfferOwners(func() state.OwnerFetcher { return ownerFetcher{c.list.NewPrefetch(true), c.list} })
+}
+
+// ownerFetcher implements state.OwnerFetcher for the goroutine of list.
+type ownerFetcher struct {
+	*bucketlist.Prefetch
+	list *bucketlist.List
+}
+
+func (f ownerFetcher) FetchAdded() error {
+	f.ExcludeLocalKeys(f.list)
+	return f.Fetch(nil)
 }

@@ -91,6 +91,9 @@ func (s *session) AdvanceGroup(ctx context.Context, inputs [][]chain.Ledger, hor
 		return nil, err
 	}
 	c.replaceList(savedList.Clone(), &savedHeader, savedHash)
+	if err := c.pinOfferDependencies(); err != nil {
+		return nil, err
+	}
 	batches, err = s.replayInputs(ctx, inputs, signature.Exact{})
 	if err != nil && ctx.Err() == nil {
 		// A damaged bucket file can cause any failure, and is a fault of the local disk.

@@ -42,6 +42,8 @@ type market struct {
 	// that of its first offer. A search then reads one block, and that is likely to miss the CPU's caches.
 	bounds   []offerRank
 	isSorted bool
+	// firstUnpredicted is the rank from which the owners of the offers have not been fetched, or nil.
+	firstUnpredicted *offerRank
 }
 
 // orderBook maps the concatenated selling and buying assets to their market.
@@ -70,6 +72,7 @@ func (s *State) FindBestOffer(selling, buying envelope.Asset) (offer Offer, isFo
 		return Offer{}, false
 	}
 	m.sort()
+	s.fetchNextOwners(m)
 	best := &m.blocks[0][0]
 	offer = s.LoadOffer(&best.seller, best.id)
 	// Only a failed read, which Err reports, makes an offer of the book absent.

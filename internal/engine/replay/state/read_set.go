@@ -8,10 +8,6 @@ import (
 	"ledgersync/internal/engine/replay/envelope"
 )
 
-// predictedBlockCount is the depth of a market, in blocks of up to maxBlockOffers, that trades are expected to reach.
-// The owners of all offers would be a third of a short chunk's lookups; see journal/deep-levels.md.
-const predictedBlockCount = 1024 / maxBlockOffers
-
 // ReadSink receives the arguments of expected calls to a Reader, which it must not retain.
 type ReadSink interface {
 	AddKey(key []byte)
@@ -86,27 +82,4 @@ func (r *ReadSet) AddOfferBacking(owner *envelope.AccountID, selling, buying env
 	r.AddAccount(owner)
 	r.AddTrustLine(owner, selling)
 	r.AddTrustLine(owner, buying)
-}
-
-// AddBestOfferDependencies calls AddDependencies for the best offers of every market of s, which is between ledgers.
-func (r *ReadSet) AddBestOfferDependencies(s *State) error {
-	if s.book == nil {
-		s.loadOrderBook()
-	}
-	var entry []byte
-	for _, m := range s.book {
-		m.sort()
-		for _, block := range m.blocks[:min(len(m.blocks), predictedBlockCount)] {
-			for index := range block {
-				var isFound bool
-				var err error
-				if entry, isFound, err = s.reader.Get(entry[:0], r.keys.getOfferKey(&block[index].seller, block[index].id)); err != nil {
-					return err
-				} else if isFound {
-					r.AddDependencies(entry)
-				}
-			}
-		}
-	}
-	return s.Err()
 }

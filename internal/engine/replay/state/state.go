@@ -55,6 +55,8 @@ type State struct {
 	changes []bucketlist.Change
 	book    orderBook // nil until it is first read
 	votes   voteTally // nil until it is first read
+
+	newOwnerFetcher func() OwnerFetcher // nil before FetchOfferOwners
 }
 
 // Counters are the fields of the ledger header that transactions change.
