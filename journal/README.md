@@ -156,3 +156,4 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [An independent check of format 3, key rules 3 and Horizon's API](format-3-check.md)
 - [Trying to break shallow meta chunks, merged buckets and MinLZ objects](breaking-deep-levels.md)
 - [An independent check of zones, forgotten stores and index shards](zone-and-shard-check.md)
+- [An independent check of past state, tokens, the warehouse and the prover](past-state-check.md)

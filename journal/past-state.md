@@ -78,4 +78,4 @@ The guess that the rows would give a factor of 6 was wrong: an excerpt costs abo
 ## What remains
 
 A token's holders cost one excerpt for each holder and ledger, since holders come in the order of their digests and share few ledgers within a batch. One pass over the token's ledgers would read each once,
-but needs the sums of all holders in memory, which no cursor can carry. A holder's balance likewise rereads all its events, so that of a busy pool takes minutes (projected: 0.2 ms a ledger).
+but needs the sums of all holders in memory, which no cursor can carry. A holder's balance likewise rereads all its events, so that of a busy pool takes minutes (projected: 0.2 ms a ledger). A [cache](past-state-check.md#a-busy-holder-of-a-token) now spares the later requests.
