@@ -60,6 +60,8 @@ type fetch struct {
 	answers        map[*mirror]answerState
 	running        []*transfer
 	attemptCount   int
+	hedgeCount     int // includes those that have ended, and replaced connections
+	nextHedgeTime  time.Time
 	failingSince   time.Time
 	isQueued       bool
 	needsWholeFile bool    // an attempt in pieces has failed
@@ -192,6 +194,7 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 		t.request.piece = byteRange{0, pieceBytes}
 	}
 	if len(f.running) > 1 { // Charged in advance, so that a burst of hedges cannot exceed the budget.
+		f.recordHedge(now)
 		t.chargedBytes = int64(max(f.pool.typicalBytes[f.File.Category], blockBytes))
 		f.pool.hedging.duplicateBytes += t.chargedBytes
 	}

@@ -77,14 +77,16 @@ func (t *transfer) hasFairShare() bool {
 	return ownBytes > 0 && otherBytes > 0 && hedgeFactor*ownBytes*otherCount >= otherBytes
 }
 
-// canHedge reports whether f may add a transfer to those that run, if all are late. A file may be slow from every mirror, and
+// canHedge reports whether f may add or replace a connection, if all are late. A file may be slow from every mirror, and
 // requests must not multiply then. So only the piece that delays the consumer is hedged, and each hedge doubles the time to the next.
 func (f *fetch) canHedge(now time.Time) bool {
-	if f.piece != nil && !f.piece.isAwaited.Load() {
-		return false
-	}
-	hedgeCount := len(f.running) - 1
-	return now.Sub(f.running[hedgeCount].start) >= wait.ComputeBackoff(minHedgeDelay, stallTimeout/2, hedgeCount)
+	return (f.piece == nil || f.piece.isAwaited.Load()) && !now.Before(f.nextHedgeTime)
+}
+
+// recordHedge requires Pool.mutex.
+func (f *fetch) recordHedge(now time.Time) {
+	f.hedgeCount++
+	f.nextHedgeTime = now.Add(wait.ComputeBackoff(f.pool.hedging.getDelay(), stallTimeout, f.hedgeCount))
 }
 
 // observeTransfer aborts t if it has stalled, and reports whether it has just been found late. It requires Pool.mutex.
@@ -137,7 +139,7 @@ func (f *fetch) cancelHedgesBehind(t *transfer, bytesPerSecond float64) {
 		isNeedless := hedged.receivedBytes < blockBytes || !isFaster && !isAhead
 		if isHedge && hedge.holdsSlot && hedged.waited >= minHedgeDelay && isNeedless {
 			hedge.recordTiming()
-			f.pool.hedging.duplicateBytes += hedged.receivedBytes
+			f.pool.hedging.duplicateBytes += max(hedged.receivedBytes, blockBytes) // The mirror may have sent one.
 			f.removeTransfer(hedge)
 			t.monitor.lateCount = 0
 		}
@@ -145,11 +147,11 @@ func (f *fetch) cancelHedgesBehind(t *transfer, bytesPerSecond float64) {
 }
 
 // superviseStream observes t while the verifier reads beyond its prefix. The
-// first late block replaces the connection, which costs no bytes.
+// first late block replaces the connection, which costs only the bytes in flight.
 func (f *fetch) superviseStream(t *transfer) {
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
-	for {
+	for needsReconnect := false; ; {
 		select {
 		case <-t.ctx.Done():
 			return
@@ -157,6 +159,11 @@ func (f *fetch) superviseStream(t *transfer) {
 		}
 		f.pool.mutex.Lock()
 		if t.ctx.Err() == nil && f.observeTransfer(t) && t.monitor.lateCount == 1 {
+			needsReconnect = true
+		}
+		if needsReconnect = needsReconnect && t.monitor.lateCount > 0; needsReconnect && f.canHedge(time.Now()) {
+			needsReconnect = false
+			f.recordHedge(time.Now())
 			t.reconnect()
 		}
 		f.pool.mutex.Unlock()

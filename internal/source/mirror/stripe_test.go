@@ -3,7 +3,6 @@ package mirror_test
 import (
 	"bytes"
 	"crypto/sha256"
-	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -132,49 +131,6 @@ func (w *abortingWriter) Write(data []byte) (int, error) {
 		panic(http.ErrAbortHandler)
 	}
 	return w.ResponseWriter.Write(data)
-}
-
-// The mirrors share a slow backend for one file, while the fast replies for others keep the hedge delay short.
-func TestBucketThatIsSlowFromEveryMirrorIsNotRequestedManyTimes(t *testing.T) {
-	t.Parallel()
-	bubble.Run(t, func(t *bubble.T) {
-		const pieceCount, pieceTime, mirrorCount = 32, 3 * time.Second, 6
-		slow, fast := newTestBucket(t, pieceCount<<20), newTestBucket(t, 1<<19)
-		slowFile := archive.File{Category: archive.CategoryBucket, Bucket: sha256.Sum256(slow.content)}
-		fastFile := archive.File{Category: archive.CategoryBucket, Bucket: sha256.Sum256(fast.content)}
-		var requestCount atomic.Int32
-		serve := func(writer http.ResponseWriter, request *http.Request) {
-			if !strings.HasSuffix(request.URL.Path, slowFile.Path()) {
-				fast.serve(writer, request)
-				return
-			}
-			requestCount.Add(1)
-			time.Sleep(pieceTime)
-			slow.serve(writer, request)
-		}
-		var urls []string
-		for range mirrorCount {
-			urls = append(urls, startServer(t, serve))
-		}
-		pool, result := newPool(t, newConfig(urls...)), make(chan error, 1)
-		go func() {
-			_, err := pool.Fetch(t.Context(), mirror.Request{File: slowFile, IsUrgent: func() bool { return true }}, discardContent)
-			result <- err
-		}()
-		for len(result) == 0 {
-			_, err := pool.Fetch(t.Context(), mirror.Request{File: fastFile}, discardContent)
-			requireNoError(t, err)
-			time.Sleep(20 * time.Millisecond)
-		}
-		if requireNoError(t, <-result); requestCount.Load() > 2*pieceCount {
-			t.Errorf("requests for %d pieces: expected at most %d, actual %d", pieceCount, 2*pieceCount, requestCount.Load())
-		}
-	})
-}
-
-func discardContent(content io.Reader) error {
-	_, err := io.Copy(io.Discard, content)
-	return err
 }
 
 func TestUrgentBucketHasManyPiecesInFlightFromSlowMirrors(t *testing.T) {

@@ -47,6 +47,9 @@ type loadAverage struct{ sizeBytes, seconds float64 }
 
 func (c *Cache) recordDownload(sizeBytes int64, duration time.Duration) {
 	const keptShare = 0.75
+	if duration < streamIdleTimeout { // Most of it was buffered before its first read.
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.downloads = loadAverage{keptShare*c.downloads.sizeBytes + float64(sizeBytes), keptShare*c.downloads.seconds + duration.Seconds()}
@@ -128,7 +131,7 @@ func (c *Cache) startRace(loading *entry, hash chain.Hash, rival Rival) <-chan s
 		loaded := make(chan struct{})
 		loading.rivalLoaded = loaded
 		c.fetches.Go(func() {
-			if loading.watchLoad(rival) {
+			if c.watchLoad(loading, rival) {
 				slog.Info("another store has loaded a bucket first", "hash", hash, "local_bytes", loading.loadedBytes.Load())
 				c.abandonLoad(loading, hash, demandUntilRivalLoads)
 				close(loaded)
@@ -139,7 +142,7 @@ func (c *Cache) startRace(loading *entry, hash chain.Hash, rival Rival) <-chan s
 }
 
 // watchLoad reports whether rival has loaded the bucket before the load of e has ended. Each lost race doubles the time to the next.
-func (e *entry) watchLoad(rival Rival) bool {
+func (c *Cache) watchLoad(e *entry, rival Rival) bool {
 	for interval := raceInterval; ; {
 		startBytes, startLocalTime := e.loadedBytes.Load(), e.localTime.Load()
 		if !wait.Sleep(e.ctx, interval) {
@@ -150,7 +153,7 @@ func (e *entry) watchLoad(rival Rival) bool {
 			continue
 		}
 		isLocallyBound := time.Duration(e.localTime.Load()-startLocalTime) > interval/2
-		if !isLocallyBound && !e.hasSlowerLink(rival, bytesPerSecond) {
+		if !isLocallyBound && !c.hasSlowerLink(e, rival, bytesPerSecond) {
 			continue
 		}
 		if e.runRace(rival) {
@@ -160,14 +163,14 @@ func (e *entry) watchLoad(rival Rival) bool {
 	}
 }
 
-// hasSlowerLink reports whether rival has downloaded much faster than the load of e, which advances at bytesPerSecond.
-// A load without progress says nothing about the link.
-func (e *entry) hasSlowerLink(rival Rival, bytesPerSecond float64) bool {
+// hasSlowerLink reports whether rival has downloaded much faster than both this cache and the load of e, which advances at
+// bytesPerSecond. Neither a load without progress nor one slow file among fast ones says anything about the link.
+func (c *Cache) hasSlowerLink(e *entry, rival Rival, bytesPerSecond float64) bool {
 	if bytesPerSecond == 0 {
 		return false
 	}
 	rivalRate, err := rival.GetLoadRate(e.ctx)
-	return err == nil && float64(rivalRate) > minLinkSpeedup*bytesPerSecond
+	return err == nil && float64(rivalRate) > minLinkSpeedup*max(bytesPerSecond, float64(c.GetLoadRate()))
 }
 
 // runRace has rival load the bucket for as long as that is much faster or neither has begun, and reports whether it has finished.

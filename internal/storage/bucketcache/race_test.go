@@ -71,6 +71,20 @@ func TestLoadOverASlowLinkIsRacedOnlyByAStoreThatHasLoadedFaster(t *testing.T) {
 	}
 }
 
+func TestOneSlowFileIsNotRacedAfterFastLoads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local, other := newFixture(t, 1<<20), newFixture(t, 1<<20)
+		hash, rival := local.addBucket(), cacheRival{other, other.addBucket(), 0}
+		for _, f := range []*fixture{local, other} {
+			f.requireResult(f.addBucket(), f.newSlowFetch(50*time.Millisecond, 0), nil)
+		}
+		err := local.UseOrRace(t.Context(), hash, local.newSlowFetch(time.Second, 0), rival, func(*bucketlist.ServedBucket) error { return nil })
+		if err != nil || other.fetchCount.Load() != 1 {
+			t.Fatalf("expected no error and 1 fetch of the rival, actual %v and %d", err, other.fetchCount.Load())
+		}
+	})
+}
+
 func TestSlowLoadIsRacedOnlyIfAnotherMachineHelps(t *testing.T) {
 	for name, test := range map[string]struct {
 		sourceDelay, localDelay, rivalDelay time.Duration
