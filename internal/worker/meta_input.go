@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"ledgersync/internal/engine/meta"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/chain"
@@ -23,12 +24,27 @@ func (l *lease) limitMetaMemory(ctx context.Context) context.Context {
 func (l *lease) fetchMeta(ctx context.Context, ledgers []chain.Ledger) error {
 	ctx = l.limitMetaMemory(ctx)
 	if l.mayBeStitched(ledgers[0].Sequence) {
-		ledgers = ledgers[l.fillStitchedMeta(ctx, ledgers):]
+		count := l.fillStitchedMeta(ctx, ledgers)
+		l.fetchComparedMeta(ctx, ledgers[:count])
+		ledgers = ledgers[count:]
 	}
 	if len(ledgers) == 0 {
 		return nil
 	}
 	return l.node.meta.GetMeta(ctx, ledgers)
+}
+
+// fetchComparedMeta gives stitched, which has the stores' meta, that of the meta sources if they answer within a stall timeout.
+// preferStitchedMeta then reports any difference. A follower does not wait for that.
+func (l *lease) fetchComparedMeta(ctx context.Context, stitched []chain.Ledger) {
+	if len(stitched) == 0 || l.Kind == protocol.LeaseFollow {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, httpclient.StallTimeout)
+	defer cancel()
+	if compared := slices.Clone(stitched); l.node.meta.GetMeta(ctx, compared) == nil {
+		copy(stitched, compared)
+	}
 }
 
 // mayBeStitched reports whether the stores are asked for ledger. A follower may be ahead of the announced watermark.
