@@ -72,7 +72,7 @@ The sources were a mirror, a lake, an endpoint, a node, a backup and the node's 
 | Only a lake has the ledgers of a header or transactions file | A halt | Each meta source is an optional source, after the stores and the network. Ledger 1 is computed | Synced |
 | A clone source is silent | The pool preferred it for header files even when it was demoted. Each cost a hedge delay, which those waits raised to 10 s and more. With two such sources a halt outlasted its repair by 46 s, and once by over 60 s | Demotion outweighs the preference | The halt ends after 0.5 s |
 | Several silent sources precede the one that has the ledgers | Only the delay after the mirrors was skipped, so each other source cost every read 2 s. Not synced after 50 s | The worker remembers which source has outrun one, and asks it beside the mirrors | 34 s |
-| The lake is silent for ledgers that are stitched | A chunk that extends a short segment waited T at each such checkpoint. No progress in 70 s, at T = 20 s | The stores are asked first. The lake then has 10 s, since status reports a difference between the two copies. A first version skipped it, and `TestFirstStitchedCopyStaysWhenSourcesDiffer` failed | 9 s without those 2 s |
+| The lake is silent for ledgers that are stitched | A chunk that extends a short segment waited T at each such checkpoint. No progress in 70 s, at T = 20 s | The stores are asked first. The lake then has 10 s, since status reports a difference between the two copies. A first version skipped it, and `TestFirstStitchedCopyStaysWhenSourcesDiffer` failed | 40 to 50 s; 9 s in that first version |
 | A mirror is silent for one file | The halt came at T + 41 to 46 s, against promise 5. T counted from the end of the first stall, and the last attempt could last 30 s | T counts from the start of the silence, and a later attempt has 10 s | T + 16 to 22 s |
 | The lake fails in the checkpoint of the upgrade to protocol 20 | The read of the input discarded the failure, and the engine waited again: 145 s with 503, 200 s with silence | The read reports a transient failure. The classic ledgers of that checkpoint then wait too | 61 s, and 98 s before the change above |
 
