@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"slices"
@@ -28,6 +29,7 @@ type lookupFixture struct {
 	silentCount atomic.Int32
 	isLoaded    chan struct{}
 	firstName   string
+	failsMerges atomic.Bool
 }
 
 func newLookupFixture(t *bubble.T) *lookupFixture {
@@ -75,6 +77,10 @@ func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.R
 		<-request.Context().Done()
 		return
 	}
+	if request.URL.Path == storeclient.MergedQueryPath && f.failsMerges.Load() {
+		http.Error(response, "the store of a part did not answer", http.StatusServiceUnavailable)
+		return
+	}
 	writeAnswer(response, "first", time.Duration(f.queueTime.Load()))
 }
 
@@ -116,6 +122,20 @@ func TestLookupsLeaveAnOverloadedStoreOnceTheSecondHasTheBucket(t *testing.T) {
 		f.requireAnswer("first")
 		close(f.isLoaded)
 		testutil.WaitUntil(t, "the second store answers", func() bool { return f.getAnswer() == "second" })
+	})
+}
+
+func TestEachBucketIsAskedIfAMergedQueryFails(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		f.bucket.replayer = new(replayer)
+		f.bucket.replayer.lease.Store(f.lease)
+		for failsMerges, expected := range map[bool]string{false: "first", true: "first first"} {
+			f.failsMerges.Store(failsMerges)
+			answers, err := remoteParts{f.bucket, f.bucket}.queryMerged(f.lease, make([]byte, 8))
+			requireNoError(t, err)
+			requireEqual(t, "answers", expected, string(bytes.Join(answers, []byte(" "))))
+		}
 	})
 }
 
