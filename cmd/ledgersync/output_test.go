@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -85,6 +86,8 @@ func requireRefusedOutput(t *testing.T, path, contentPath string) {
 	err := writeOutput(nil, path, func(io.Writer) error { return errors.New("the work has started") })
 	if exit, isExit := errors.AsType[*exitError](err); !isExit || exit.code != exitUsage {
 		t.Errorf("%s: expected a usage error, actual %v", path, err)
+	} else if !strings.Contains(err.Error(), path) {
+		t.Errorf("%s: expected the path in the error, actual %v", path, err)
 	}
 	if actual, err := os.ReadFile(contentPath); string(actual) != "previous" {
 		t.Errorf("%s: expected the previous content, actual %q, error %v", path, actual, err)
@@ -96,6 +99,7 @@ func TestUnusableOutputIsRefusedBeforeTheWork(t *testing.T) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	segmenttest.RequireNoError(t, err)
 	defer file.Close()
+	segmenttest.RequireNoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX)) // The refusal must not wait for the caller's lock.
 	directory := filepath.Dir(path)
 	for _, output := range []string{
 		fmt.Sprint("/dev/fd/", file.Fd()), "/dev/fd/99999", directory,

@@ -109,7 +109,7 @@ func TestAuditorCommands(t *testing.T) {
 		code, issuer, _ := strings.Cut(strings.Split(lines[len(lines)-1], ",")[2], ":")
 		run("holders", strings.ToLower(code)+":"+issuer).requireExit(t, exitFailure, code+":"+issuer+" differs only in case")
 		ambiguous := writeTestFile(t, "ambiguous.csv", "issuer,account\n"+strings.Repeat(issuer+","+account+"\n", 2))
-		run("balances", "--accounts", ambiguous).requireExit(t, exitUsage, "--column")
+		run("balances", "--accounts", ambiguous).requireExit(t, exitUsage, ambiguous, "--column")
 		if output := run("balances", "--accounts", ambiguous, "--column", "account").requireExit(t, exitSuccess, "Duplicate account "+account); strings.Count(output, ",XLM,") != 1 {
 			t.Errorf("expected the balances of %s once, actual %s", account, output)
 		}

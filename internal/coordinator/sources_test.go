@@ -12,14 +12,15 @@ func TestFlagsRestoreARemovedSourceAtTheNextStart(t *testing.T) {
 		n, _ := newTestNode(t, 1)
 		n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: "file://" + t.TempDir()})
 		n.options.MetaSources = []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}}
-		for range 2 {
+		urls := []string{n.options.Mirrors[0].URL, n.options.MetaSources[0].URL}
+		for round := range 3 { // The settings keep only the last removal, so each kind of source is removed last once.
 			n.options.MinSettingsRevision += 100
 			n.restart()
 			if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 3 {
 				t.Fatalf("after a start: expected 3 sources, actual %+v", mirrors)
 			}
-			requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
-			requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
+			requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: urls[round%2]}))
+			requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: urls[1-round%2]}))
 			if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 1 {
 				t.Fatalf("after the removals: expected 1 source, actual %+v", mirrors)
 			}

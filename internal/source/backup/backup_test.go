@@ -191,7 +191,13 @@ func TestBackupRestoresAnObjectThatAKilledRunHasAdded(t *testing.T) {
 	if len(deletePrefixes(store.objects, clonesource.ObjectDirectory+"/0000000255")) == fileCount {
 		t.Fatal("the backup has no object")
 	}
-	requireBackup(t, node, store)
+	// With SkipsCheck, only the manifest's ObjectsDigest shows that its list of objects is outdated.
+	for _, skipsCheck := range []bool{false, true} {
+		output := newMemoryStore(store.objects)
+		summary, err := backup.Run(t.Context(), node, backup.Options{Output: output, Concurrency: 1, SkipsCheck: skipsCheck})
+		requireNoError(t, err)
+		requireIntact(t, output, summary)
+	}
 }
 
 func TestPrefixesOfALocationShareOneClient(t *testing.T) {
