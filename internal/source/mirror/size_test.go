@@ -24,14 +24,21 @@ func TestGetSizeFetchesOneByte(t *testing.T) {
 }
 
 func TestUnsatisfiableSizeRequestIsNotRepeated(t *testing.T) {
-	bubble.Run(t, func(t *bubble.T) {
-		var requestCount atomic.Int32
-		pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
-			if requestCount.Add(1) <= 3 { // the request and its hedges
-				writer.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+	const maxRequestCount = 3 // the request and its hedges
+	// The reply with status 206 states no total size.
+	for _, statusCode := range []int{http.StatusRequestedRangeNotSatisfiable, http.StatusPartialContent} {
+		bubble.Run(t, func(t *bubble.T) {
+			var requestCount atomic.Int32
+			pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+				if requestCount.Add(1) <= maxRequestCount {
+					writer.WriteHeader(statusCode)
+				}
+			})))
+			_, err := pool.GetSize(t.Context(), archive.File{Category: archive.CategoryTransactions, Checkpoint: 63})
+			requireNoGoodCopy(t, err, protocol.AnswerInvalid)
+			if actual := requestCount.Load(); actual > maxRequestCount {
+				t.Errorf("status %d: expected at most %d requests, actual %d", statusCode, maxRequestCount, actual)
 			}
-		})))
-		_, err := pool.GetSize(t.Context(), archive.File{Category: archive.CategoryTransactions, Checkpoint: 63})
-		requireNoGoodCopy(t, err, protocol.AnswerInvalid)
-	})
+		})
+	}
 }
