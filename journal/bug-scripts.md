@@ -174,3 +174,120 @@ where the patch still applied and compiled, which it did for few, and otherwise 
 | `slow_statement_never_completes.py`, `balances_batch_never_shrinks.py` | Each delays every read of the disk, and its command had not ended after 140 s. Format 3 may need more reads for one ledger |
 
 `foreign_index_page_not_found.py` fails in its setup, because it assumes the fixed blocks of the previous index. It needs the new layout, and until then fails `.ci/run bugs`. `TestPageOfAnotherFileNeverHidesAKey` injects the same fault.
+
+## Scripts replaced after mutation
+
+Reverting commits rarely compiles, so each fix was undone by hand in commit 49fe1d88. All mutations went into one scratch tree, each behind a condition on an environment variable, so one build of the program and of each test binary served all.
+A script was deleted if its test passed without the mutation and failed with it. The script also ran against the mutated program, which shows whether the mutation is its bug: 85 of the 90 then showed it (measured, one run each).
+
+Three tests passed with the mutation, while they were thought to cover the fix. Each fails with it now:
+
+| Test | Why it passed | Change |
+|---|---|---|
+| `TestUnsatisfiableSizeRequestIsNotRepeated` | Its server's fourth reply is an empty file, which a later fix made invalid too | It counts the requests, and has the script's reply 206 |
+| `TestFlagsRestoreARemovedSourceAtTheNextStart` | The settings keep only the last removal, which was never that of the mirror | Each kind of source is removed last once |
+| `TestBackupRestoresAnObjectThatAKilledRunHasAdded` | A run now rereads every kept segment, so `objects_digest` matters only with `--no-check` | It runs in both modes |
+
+The tests of account files gained eight files that only scripts had, and that of a refused output gained the caller's lock. The fixtures that no script uses any more are deleted.
+
+A star marks a script that did not show its bug with the mutation, although its test failed. In four, a later fix hides the bug from the script. In `relative_data_changes_other_node.py`, the mutation also gives both nodes one directory.
+
+| Deleted script | Test that fails | Mutation |
+|---|---|---|
+| `backups/backup_below_first_checkpoint.py` | `TestBackupBelowTheFirstCheckpointIsRestored` | A clone source needs a header file |
+| `backups/backup_does_not_restore_object.py` \* | `TestBackupRestoresAnObjectThatAKilledRunHasAdded` | `objects_digest` is ignored |
+| `backups/backup_keeps_damaged_segment.py` \* | `TestBackupRepairsEveryDamagedFile` | Kept files are not reread |
+| `backups/backup_manifest_unrepairable.py` | `TestBackupRepairsTheFileThatVerifyNames` | Segments without a manifest are refused |
+| `backups/backup_stops_at_bad_sector.py` | `TestBadSectorInAnyKeptFileIsRepaired` | EIO is no reason for a replacement |
+| `backups/bad_sector_stops_backups.py` | `TestUnreadableSegmentKeepsNoLaterLedgerOut` | EIO in a check ends the run |
+| `backups/lagging_node_lowers_backup.py` | `TestRunWithUnreadableManifestNeverLowersTheBackup` | Segments without a manifest set no lower bound |
+| `backups/overlap_deletes_published_segments.py` | `TestOverlappingRunsKeepEverySuccessfulBackup` | Every unlisted short segment is deleted |
+| `backups/overlap_without_conditional_writes.py` | `TestOverlappingRunsKeepEverySuccessfulBackup` | No copy is written under `versions/` |
+| `backups/restore_flags_lack_engine.py` | `TestBackupWithoutAnEngineIsRestoredWithItsPrintedFlags` | `--engine` is not printed |
+| `backups/transient_error_empties_manifest.py` | `TestRunWithUnreadableManifestNeverLowersTheBackup` | A run starts with an empty manifest |
+| `backups/verified_backup_wrong_passphrase.py` \* | `TestBackupRepairsTheFileThatVerifyNames` | The state file's passphrase is not compared |
+| `commands/absent_mirror_directory_exits_2.py` | `TestSyncTreatsAnAbsentDirectoryOfAStoredSourceAsAnOutage` | A stored mirror's directory is required |
+| `commands/check_disagrees_with_sync.py` | `TestCheckWithoutAnEngineAgreesWithTheSync` | The target is not rounded down |
+| `commands/check_rejects_one_empty_bucket.py` | `TestEmptyBucketsOfOneMirrorAreNoLackOfHistory` | The first mirror's size of 0 decides |
+| `commands/key_in_mirror_path.py` | `TestNormalizeURL` | Lower-case path elements are shown |
+| `commands/mirror_add_drops_credentials.py` \* | `TestChangingCapsByNameKeepsTheCredentials` | A name with caps replaces the URL |
+| `commands/mirror_credentials_cannot_be_removed.py` | `TestAddingAURLWithoutCapsRemovesTheCredentials` | A bare URL keeps the stored one |
+| `commands/mirrors_with_one_name.py` | `TestSourcesOfOneNameAreMergedOrRefused` | Two URLs of one name are accepted |
+| `commands/readded_mirror_loses_credentials.py` | `TestAddingANameWithoutAProbeKeepsTheCredentials` | Configured mirrors are not searched |
+| `commands/refused_flags_exit_1.py` | `TestSyncExitsWithTheUsageCodeForFlagsThatItsCoordinatorRefuses` | A `FlagError` has no exit code of its own |
+| `commands/relative_data_changes_other_node.py` \* | `TestConfiguredDataIsRelativeToTheFile` | `data` is relative to the working directory |
+| `commands/remove_last_usable_source.py` | `TestLastArchiveBesideABackupIsNotRemoved`, `TestLastMetaSourceOfTheMetaEngineIsNotRemoved` | A backup counts as an archive. The last meta source may go |
+| `commands/removed_mirrors_fill_settings.py` | `TestRemovedMirrorsNeverFillTheSettings` | Every removal is kept |
+| `commands/sync_ignores_mirror_flag.py` | `TestFlagsRestoreARemovedSourceAtTheNextStart` | A removal overrides the flags |
+| `commands/sync_ignores_section_keys.py` | `TestSyncAppliesTheKeysOfItsRoles` | No key is passed to a child |
+| `commands/trusted_hash_below_first_checkpoint.py` | `TestTrustedHashBelowTheFirstCheckpointIsRefusedWithoutAnEngine` | A target of 0 is accepted |
+| `drains/data_flag_drains_other_cluster.py` | `TestDataFlagOverridesTheConfiguredCluster` | Configured addresses override `--data` |
+| `drains/replicas_stop_watermark.py` | `TestChangesThatWouldStopTheWatermarkAreRefused` | An increase needs no writable stores |
+| `exports/export_hides_lake_without_manifest.py` | `TestLakeExportKeepsTheLayoutOfALakeWithoutAManifest` | The layout of a lake's objects is ignored |
+| `exports/export_overwrites_trusted_hashes.py` | `TestExportKeepsTheTrustedHashesOfTheOperator` | Any `trusted-hashes.json` is replaced |
+| `exports/export_strips_pending_merges.py` | `TestExportWithoutAnEngineKeepsPendingMerges` | An existing state file is replaced |
+| `exports/lake_export_keeps_wrong_object.py`, `exports/lake_export_keeps_wrong_objects.py` | `TestLakeExportComparesTheMetaOfExistingObjects` | A contradicting object is not reported |
+| `exports/lake_export_mixes_chains.py` | `TestExportLeavesPartialOutputOfAnotherChainUnmodified` | A lake's objects are not compared first |
+| `exports/output_of_another_chain.py` | `TestExportLeavesPartialOutputOfAnotherChainUnmodified`, `TestBackupLeavesForeignOutputUnmodified` | `CheckOutput` accepts everything |
+| `exports/overlapping_exports_lower_root.py` | `TestExportKeepsTheRootStateOfAnOverlappingExport` | The root state is replaced unconditionally |
+| `exports/overlapping_exports_mix_chains.py` | `TestExportToS3ExcludesAnotherChainBeforeItsFirstFile` | An export stores no claim |
+| `exports/scan_accepts_damaged_root.py` | `TestDamagedRootStateIsListed` | `currentLedger` need not be a checkpoint |
+| `exports/second_export_replaces_trusted_hash.py` | `TestRepeatedExportsKeepASingleHashOfTheOperator` | Any file of one hash is replaced |
+| `following/failing_get_network_stops_following.py` | `TestPassphraseOfASingleEndpointIsCheckedIfItIsOffered` | Only a refusal skips `getNetwork` |
+| `following/flapping_endpoint_beside_lagging.py` | `TestFailingEndpointKeepsItsLastAnswer` | A failing endpoint loses its tip |
+| `following/follower_serializes_sync.py` | `TestFollowerFarBelowTheTipYieldsItsRangesToChunks` | A follower far below the tip is not behind |
+| `following/get_ledgers_outage_skips_ledgers.py` | `TestPollerSkipsNothingWhileEveryPageIsRefused` | A window of one ledger is definite |
+| `following/leader_cut_off_from_network.py` | `TestLeaderReachesTheNetworkThroughAnotherCoordinator` | The leader has no relays |
+| `following/network_key_in_status.py` | `TestErrorsHideTheURLThatAServerQuotes` | A server's message is not redacted |
+| `following/network_none_abandons_sync.py` | `TestNetworkRemovalIsRefusedDuringAnUnfinishedSync` | `network=none` is always accepted |
+| `following/slower_endpoint_is_never_heard.py` | `TestLateAnswerCountsInTheNextPoll` | A poll cancels its slower calls |
+| `following/two_endpoints_without_get_network.py` | `TestEndpointWithoutGetNetworkIsUsedUnlessASiblingContradictsIt` | Several endpoints require `getNetwork` |
+| `limits/head_meta_not_cancelled.py` | `TestHeadRequestReadsOnlyTheStartOfAStream` | A reply to HEAD is computed whole |
+| `meta/endless_first_lake_object.py` | `TestFirstObjectHasTheLimitsOfAnyOther` | The search for a style reads a whole object |
+| `meta/engine_none_ignores_movements.py` | `TestMovementsAreRefusedWithoutMeta` | Movements do not require meta |
+| `meta/engine_none_refuses_root_state.py` | `TestStateFileIsExactOrRefusedWithoutAnEngine` | The root state is refused like any other |
+| `meta/forged_ttl_before_protocol_23.py`, `meta/forged_ttl_is_served.py` | `TestForgedFinalTTLIsRefused` | Final entries are not compared with the state |
+| `meta/lake_manifest_ignores_retry_after.py` | `TestRetryAfterOfTheManifestIsHonored` | A 429 for the manifest leads to an RPC call |
+| `meta/lake_with_403_is_never_read.py` | `TestPathStyleIsFoundOnAServerThatForbidsAbsentObjects` | A 403 ends the search for a style |
+| `meta/manifest_error_pins_layout.py` | `TestFailedManifestRequestDoesNotFixTheLayout` | A manifest is read once |
+| `meta/none_omits_pending_merges.py` | `TestStateFileIsExactOrRefusedWithoutAnEngine` | Cleared merges are served |
+| `meta/remove_lake_removes_last_mirror.py` | `TestLastMirrorIsNotRemovedAsAMetaSource` | A meta source's URL skips the checks |
+| `meta/removed_meta_source_never_returns.py` | `TestFlagsRestoreARemovedSourceAtTheNextStart` | A removal overrides `--meta-source` |
+| `meta/repaired_manifest_is_not_reread.py` | `TestRepairedManifestIsReadAgain` | A manifest is read once |
+| `mirrors/size_request_loop.py` | `TestUnsatisfiableSizeRequestIsNotRepeated` | A request for a size restarts after 416 |
+| `queries/circular_payment_negative_balance.py` | `TestStatementPropertiesOnRandomChains` | Rows have the order of the events |
+| `queries/deleted_entry_served_as_archived.py` | `TestDeletionIsNotAcceptedAsAnEviction` | Evicted keys are not checked |
+| `queries/early_self_payment.py` | `TestStatementPropertiesOnRandomChains` | Each self-payment has rows, the debit first |
+| `queries/history_omits_adjustments.py` | `TestStatementPropertiesOnRandomChains` | Movements omit adjustments |
+| `queries/history_omits_offsetting_trades.py` | `TestStatementPropertiesOnRandomChains` | History needs a changed entry |
+| `queries/impossible_asset_code.py` | `TestImpossibleAssetCodeIsRefused` | A code may have any character |
+| `queries/last_live_ledger_is_archived.py` | `TestContractBalanceThroughExpiryEvictionAndRestoration` | A TTL excludes its last ledger |
+| `queries/resubmitted_transaction.py` | `TestHashSelectsTheInclusionThatConsumedItsSequenceNumber` | Any inclusion ends the search |
+| `queries/same_second_balance_changes.py` | `TestTimeIsAnsweredOnlyOnceNoLaterLedgerCanShareIt` | The next ledger closes a second later |
+| `queries/statement_omits_swept_deposit.py` | `TestContractTransfersWithoutNetChangeAreListed` | A statement does not search the account's topic key |
+| `queries/unknown_parameters.py` | `TestEveryRouteRefusesUnknownParameters` | Routes without parameters ignore them |
+| `reports/accounts_rows_dropped.py` | `TestParseAccountsRefusesWhatItWouldDrop` | A row that starts with `#` is skipped. Leading rows without an account are skipped |
+| `reports/accounts_rows_still_dropped.py` | `TestParseAccountsRefusesWhatItWouldDrop` | A row that starts with `#` is skipped |
+| `reports/audit_report_not_renamable.py` | `TestBindMountedOutputIsRefusedBeforeTheWork` | A mount point is not detected |
+| `reports/audit_report_to_stdout_erases_file.py` | `TestAuditReportToDevStdoutKeepsARedirectedFile` | `/dev/stdout` is opened again for the audit report |
+| `reports/comment_like_header_hides_shift.py`, `reports/extra_field_shifts_column.py`, `reports/header_misaligns_column.py` | `TestParseAccountsRefusesShiftedColumns` | A row may be longer than the header |
+| `reports/convertible_memos_not_escaped.py` | `TestIdentifierIsNotConverted` | Only plain numbers are escaped |
+| `reports/killed_overwrite_loses_output.py` | `TestUnusableOutputIsRefusedBeforeTheWork` | A file behind a descriptor is overwritten in place |
+| `reports/locked_output_blocks_command.py` | `TestUnusableOutputIsRefusedBeforeTheWork` | A file behind a descriptor is locked and overwritten |
+| `reports/output_loses_file_mode.py` | `TestOutputKeepsItsModeAndIsWholeAfterOverlappingCommands` | The mode is always 0644 |
+| `reports/output_through_symlink.py` | `TestOutputBehindSymbolicLinksIsReplacedOnlyOnSuccess` | A link is truncated and written in place |
+| `reports/output_to_stdout_erases_file.py` | `TestOutputToDevStdoutUsesTheInheritedDescriptor` | `/dev/stdout` is opened again |
+| `reports/overlapping_outputs_mix.py` | `TestOutputKeepsItsModeAndIsWholeAfterOverlappingCommands` | The temporary file has a fixed name |
+| `reports/quoted_title_shifts_column.py` | `TestParseAccountsReadsEveryAccount` | A header that starts with `#` loses its quotes |
+| `reports/second_break_ends_statement.py` | `TestRetryTimeoutRestartsAfterProgress` | Progress does not restart the retry timeout |
+
+These stay, although a test failed with their mutation:
+
+| Scripts | Reason |
+|---|---|
+| `second_backup_memory.py`, `two_backups_leak_connections.py`, `burst_after_small_ledger.py`, `mirror_large_records.py`, `forged_size_window_exhausts_memory.py`, `balances_batch_never_shrinks.py` | They measure the memory, descriptors or time of a real process, so they also find other causes |
+| `lagging_first_endpoint.py`, `unusable_second_endpoint_is_silent.py`, `coordinator_crash_reverts_mirror_commands.py` | The fix spans two packages, and the test covers one |
+| `slow_first_lake_object.py` | The test has an endless object, and no slow one |
+| `trickling_endpoint_stops_following.py`, `withdrawal_ends_status.py`, `retry_after_blocks_failover.py` | The script passed with the mutation, for an unknown reason, so it may check another mechanism |
+
+`backup_unreadable_directory.py` stays without a trial: root can read the directory of `TestBackupIgnoresAnUnreadableDirectory`.

@@ -89,12 +89,6 @@ def extract_chain(name: str) -> tuple[Path, dict[str, str]]:
     return directory, manifest["trusted_hashes"]
 
 
-def extract_payments_fixture() -> tuple[dict[str, Any], list[object]]:
-    """Returns the manifest of the fixture with payments, and the flags that select its archive."""
-    directory, manifest = extract_fixture("payments")
-    return manifest, ["--mirror", directory / "archive", "--trusted-hash", manifest["trusted_hash"]]
-
-
 def get_reference_path(relative_path: str) -> Path:
     return Path(os.environ["LEDGERSYNC_REFERENCE_DATA"]) / relative_path
 

@@ -2,7 +2,6 @@
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from .archive import extract_fixture
 from .client import Endpoint, Status, describe_status, get_local_url, require_json
 from .processes import ALL_CORES, kill_process, list_children, start_process, stop_process
 from .script import WORK_DIRECTORY, allocate_port, create_directory, log, require, require_within, wait_until
@@ -78,16 +77,6 @@ def start_final_node(*flags: object, **options: Any) -> Node:
     return node
 
 
-def start_fixture_node(name: str, *flags: object) -> tuple[Node, Status, dict[str, Any]]:
-    """Syncs a fixture. Returns the node, its first status that is synced or halted, and the fixture's manifest."""
-    directory, manifest = extract_fixture(name)
-    meta_flags = ["--meta-source", directory / "lake"] if (directory / "lake").exists() and "none" not in flags else []
-    node = Node("node", "--mirror", directory / "archive", "--trusted-hash", manifest["trusted_hash"], *meta_flags, *flags)
-    status = require_within(node.get_final_status, "the node is synced or halted", 45)
-    log(describe_status(status))
-    return node, status, manifest
-
-
 def list_transactions(port: int, ledgers: Iterable[int], query: str = "") -> list[dict[str, Any]]:
     replies = [require_json(get_local_url(port, f"/v1/ledgers/{ledger}/transactions{query}")) for ledger in ledgers]
     return [transaction for reply in replies for transaction in reply["transactions"]]
@@ -97,9 +86,3 @@ def find_busiest_account(port: int, ledgers: Iterable[int]) -> str:
     """Returns the most frequent source account in ledgers."""
     sources = [transaction["source_account"] for transaction in list_transactions(port, ledgers, "?limit=200")]
     return max(sorted(set(sources)), key=sources.count)
-
-
-def list_created_accounts(port: int, ledgers: Iterable[int]) -> list[str]:
-    transactions = [transaction for transaction in list_transactions(port, ledgers) if transaction["successful"]]
-    operations = [operation for transaction in transactions for operation in transaction["operations"]]
-    return [operation["account"] for operation in operations if operation["type"] == "create_account"]
