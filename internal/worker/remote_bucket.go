@@ -129,7 +129,7 @@ func (b *remoteBucket) sendQuery(l *lease, query []byte, isBackground bool) ([]b
 			}
 			// A store that is only busy answers again long before another has loaded the bucket, so both are tried.
 			if errors.Is(err, httpclient.ErrStalled) {
-				b.startMove(l.ctx, w, routes[index+1:])
+				b.startMove(l.ctx, w, routes[index+1:], false)
 				break
 			} else if errors.Is(err, errRankingChanged) {
 				break
@@ -156,8 +156,14 @@ func (l *lease) countLookupRetry(isRetry bool) {
 func (b *remoteBucket) recordAnswer(l *lease, answer storeclient.BucketAnswer, routes []storeclient.BucketRoute, isLast bool) {
 	if b.sizeBytes.Store(answer.BucketBytes); !isLast {
 		b.lastAddress.Store(&routes[0].Address)
-	} else if b.queueTime.Add(int64(answer.QueueTime)) > answer.BucketBytes*int64(loadTimePerByte) {
-		b.startMove(l.getBackgroundContext(), l.worker, routes[1:])
+		return
+	}
+	queues := &l.worker.storeQueues
+	queues.recordQueueTime(routes[0].Address, answer.QueueTime)
+	isOverloaded := b.queueTime.Add(int64(answer.QueueTime)) > answer.BucketBytes*int64(loadTimePerByte)
+	// Two overloaded partners must not load each other's buckets.
+	if isOverloaded && len(routes) > 1 && queues.hasShorterQueue(routes[1].Address, routes[0].Address) {
+		b.startMove(l.getBackgroundContext(), l.worker, routes[1:], true)
 	}
 }
 
@@ -205,14 +211,17 @@ var errRankingChanged = errors.New("another store ranks first for the bucket")
 var errNoConnectedStore = errors.New("no store is connected")
 
 // startMove directs later queries to the first of routes that loads the bucket, once it has. Until then they stay where they are.
-func (b *remoteBucket) startMove(ctx context.Context, w *worker, routes []storeclient.BucketRoute) {
+// isBackground is that of storeclient.BucketRoute, and is true if they are answered there.
+func (b *remoteBucket) startMove(ctx context.Context, w *worker, routes []storeclient.BucketRoute, isBackground bool) {
 	if !b.isMoving.CompareAndSwap(false, true) {
 		return
 	}
 	w.leaseGroup.Go(func() {
 		defer b.isMoving.Store(false)
 		for _, route := range routes {
-			if _, err := w.storeClient.QueryBucket(ctx, b.getRouteTo(route.Address), b.id.Hash, nil); err == nil {
+			target := b.getRouteTo(route.Address)
+			target.IsBackground = isBackground
+			if _, err := w.storeClient.QueryBucket(ctx, target, b.id.Hash, nil); err == nil {
 				b.lastAddress.Store(&route.Address)
 				b.queueTime.Store(0)
 				return

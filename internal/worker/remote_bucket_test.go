@@ -30,6 +30,8 @@ type lookupFixture struct {
 	isLoaded    chan struct{}
 	firstName   string
 	failsMerges atomic.Bool
+	// isUrgent is whether the last request to the second store was not in the background.
+	isUrgent atomic.Bool
 }
 
 func newLookupFixture(t *bubble.T) *lookupFixture {
@@ -85,6 +87,7 @@ func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.R
 }
 
 func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.Request) {
+	f.isUrgent.Store(!request.URL.Query().Has(storeclient.BackgroundParameter))
 	f.isLoading.Store(true)
 	for {
 		select {
@@ -119,9 +122,26 @@ func TestLookupsLeaveAnOverloadedStoreOnceTheSecondHasTheBucket(t *testing.T) {
 		requireEqual(t, "the second store loads before the queries have waited as long", false, f.bucket.isMoving.Load() || f.isLoading.Load())
 		f.requireAnswer("first")
 		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+		requireEqual(t, "the load is urgent", false, f.isUrgent.Load())
 		f.requireAnswer("first")
 		close(f.isLoaded)
 		testutil.WaitUntil(t, "the second store answers", func() bool { return f.getAnswer() == "second" })
+	})
+}
+
+func TestLookupsStayWhileTheSecondStoreIsOverloadedToo(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		f.queueTime.Store(int64(400 * time.Millisecond))
+		routes, _ := f.bucket.listRoutes(f.lease, nil)
+		for range 10 {
+			f.lease.worker.storeQueues.recordQueueTime(routes[1].Address, 300*time.Millisecond)
+			f.requireAnswer("first")
+		}
+		requireEqual(t, "the second store loads", false, f.bucket.isMoving.Load())
+		time.Sleep(queueSampleTimeout)
+		f.requireAnswer("first")
+		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
 	})
 }
 
@@ -145,6 +165,7 @@ func TestLookupDoesNotWaitForALoadAfterOneStall(t *testing.T) {
 		f.silentCount.Store(1)
 		f.requireAnswer("first")
 		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+		requireEqual(t, "the load is urgent", true, f.isUrgent.Load())
 	})
 }
 

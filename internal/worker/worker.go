@@ -32,6 +32,7 @@ type worker struct {
 	spooler     *spooler
 	cloner      *cloner
 	storeClient *storeclient.Client
+	storeQueues storeQueues
 	problems    problemSet
 	metrics     *metrics
 	// leaseContext is the parent of every lease; ending it makes the worker leave.
