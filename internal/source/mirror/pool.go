@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -54,6 +55,8 @@ type Config struct {
 type Pool struct {
 	client         *http.Client
 	readAheadSlots *semaphore.Weighted
+	// urgentStripeCount is the number of urgent files that are being read in pieces.
+	urgentStripeCount atomic.Int32
 	// largeRecords bounds the bytes of the large records that are not verified yet.
 	largeRecords   *semaphore.Weighted
 	getFreeBytes   func() (uint64, error)

@@ -26,9 +26,9 @@ const (
 	// last readAheadHorizon. A slow piece then delays nothing, if Config.ReadAheadBytes allows as many.
 	readAheadHorizon   = stallTimeout / 10
 	minReadAheadPieces = 16
-	// urgentPieceCount pieces of an urgent file are in flight however slowly they arrive. A full
-	// mirror divides its bandwidth by connection, and every worker has several; see journal/first-loads.md.
-	urgentPieceCount = 8
+	// The urgent files of a pool share urgentPieceCount pieces, which are in flight however slowly they arrive. A
+	// full mirror divides its bandwidth by connection, and every worker has several; see journal/first-loads.md.
+	urgentPieceCount = 32
 )
 
 var (
@@ -74,6 +74,7 @@ type stripe struct {
 	current      bytes.Reader
 	consumeTimes []time.Time // within readAheadHorizon
 	sources      []pieceSource
+	isUrgent     bool
 	err          error
 
 	// Guarded by Pool.mutex.
@@ -127,10 +128,19 @@ func (s *stripe) hasSeveralSources() bool {
 	return s != nil && slices.ContainsFunc(s.sources, func(source pieceSource) bool { return source.mirror != s.head.mirror })
 }
 
+// checkUrgency reports whether s is urgent, and from then on counts it in Pool.urgentStripeCount.
+func (s *stripe) checkUrgency() bool {
+	if !s.isUrgent && s.parent.IsUrgent != nil && s.parent.IsUrgent() {
+		s.isUrgent = true
+		s.parent.pool.urgentStripeCount.Add(1)
+	}
+	return s.isUrgent
+}
+
 func (s *stripe) fillWindow() {
 	pieceCount := len(s.consumeTimes) + 1
-	if isUrgent := s.parent.IsUrgent; isUrgent != nil && isUrgent() {
-		pieceCount = max(pieceCount, urgentPieceCount)
+	if s.checkUrgency() {
+		pieceCount = max(pieceCount, urgentPieceCount/int(s.parent.pool.urgentStripeCount.Load()))
 	}
 	for s.nextOffset < s.fileBytes && len(s.pending) < pieceCount {
 		next := &piece{stripe: s, first: s.nextOffset, done: make(chan struct{}), isReadAhead: len(s.pending) > 0}
@@ -184,6 +194,9 @@ func (s *stripe) releasePiece(p *piece) {
 func (s *stripe) close() {
 	s.cancel()
 	s.fetches.Wait()
+	if s.isUrgent {
+		s.parent.pool.urgentStripeCount.Add(-1)
+	}
 	for _, abandoned := range s.pending {
 		s.releasePiece(abandoned)
 	}

@@ -136,18 +136,23 @@ func (w *abortingWriter) Write(data []byte) (int, error) {
 func TestUrgentBucketHasManyPiecesInFlightFromSlowMirrors(t *testing.T) {
 	t.Parallel()
 	bubble.Run(t, func(t *bubble.T) {
-		const pieceCount, pieceTime = 12, 2 * time.Second
+		const pieceCount, pieceTime = 28, 2 * time.Second
 		bucket := newTestBucket(t, pieceCount<<20)
 		serve := func(writer http.ResponseWriter, request *http.Request) {
 			time.Sleep(pieceTime)
 			bucket.serve(writer, request)
 		}
-		pool, startTime := newPool(t, newConfig(startServer(t, serve), startServer(t, serve))), time.Now()
+		config := newConfig(startServer(t, serve), startServer(t, serve), startServer(t, serve), startServer(t, serve))
+		config.ReadAheadBytes = pieceCount << 20
+		pool := newPool(t, config)
 		request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: sha256.Sum256(bucket.content)}}
 		request.IsUrgent = func() bool { return true }
-		_, err := pool.Fetch(t.Context(), request, discardContent)
-		if requireNoError(t, err); time.Since(startTime) > 4*pieceTime {
-			t.Errorf("time for %d pieces of %v each: expected at most %v, actual %v", pieceCount, pieceTime, 4*pieceTime, time.Since(startTime))
+		for range 3 { // A load that has ended leaves its share of the pieces to the next.
+			startTime := time.Now()
+			_, err := pool.Fetch(t.Context(), request, discardContent)
+			if requireNoError(t, err); time.Since(startTime) > 3*pieceTime {
+				t.Errorf("time for %d pieces of %v each: expected at most %v, actual %v", pieceCount, pieceTime, 3*pieceTime, time.Since(startTime))
+			}
 		}
 	})
 }
