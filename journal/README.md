@@ -47,6 +47,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Choosing mirrors and hedging](mirror-pool.md)
 - [Races between transfers](transfer-races.md)
 - [Mirror faults end to end](mirror-faults.md)
+- [Requests to an overloaded mirror](overloaded-mirrors.md)
 - [Each byte from the mirrors once](mirror-bytes.md)
 - [A mirror's cap is divided by demand](bandwidth-shares.md)
 - [Recomputing buckets and results, or downloading them](recompute-or-download.md)

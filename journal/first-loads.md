@@ -74,13 +74,29 @@ So the emulation's gain was not measured: the earlier runs had 27 and 34 s, and 
 under a third of that. The rest went to the workers' own levels and their prepared input.
 
 Most loads had ended after 10 to 17 s. A few took 20 to 40 s, and every later chunk waited for those. In the first run, 17 of the 20 slowest were files of the slowest mirror machine. A full mirror divides its bandwidth by connection,
-and a stripe's window shrinks to one or two pieces when they arrive slowly. A load for which a worker waits now keeps 24 pieces in flight, and a worker prepares its input over two connections instead of four.
+and a stripe's window shrinks to one or two pieces when they arrive slowly. A load for which a worker waits then kept 24 pieces in flight, which [overloaded a slow mirror](overloaded-mirrors.md), and a worker prepares its input over two connections instead of four.
 In the third run the stores received 67 MB/s each in the first 10 s, instead of 35. Its chain and its mirror machines were others, so that is no comparison.
 
 A store also forgot a lost race after a minute, and loaded the bucket again while a late split waited 4 s for it. It now refers to the winner for 15 minutes.
 
-In the third run, the chunks above ledger 1.83M still waited until 29 s, probably for a scanned bucket of level 8 or 9. The offers of a first start took 1 to 3 s. Of 319 misses, 301 were config settings, about two for each start from protocol 20.
+In the third run, the chunks above ledger 1.83M still waited until 29 s. The guess of a scanned bucket of level 8 or 9 was wrong; see [below](#partners-that-swap-their-buckets). The offers of a first start took 1 to 3 s. Of 319 misses, 301 were config settings, about two for each start from protocol 20.
 Its workers then waited for the lake for a quarter of the time, and were split 231 times, which cost mirror bytes. That lake had one front machine, which served about 5,000 requests a second; the cause was not proven.
+
+## The owners of offers
+
+After its buckets had loaded, a worker of the public chain needed 2 to 3 s more at the median, and up to 13 s. A split's load took 5 s. For 3 to 5 s of that its core was idle, while it sent 10 to 25 MB of queries:
+about 200,000 keys (estimated) to each of 12 to 25 buckets. They were the owners of the best 1,024 offers of each market. That chain has 1,000 dormant markets, where a trade is too small to pass the 11th offer.
+
+| Option | Verdict |
+|---|---|
+| Only the markets that the next transactions name | Failed path payments name most of them. The order book also belongs to another goroutine than the prefetch |
+| A smaller fixed depth | A busy market would cost a round trip in each chunk, and a deep trade one for each offer |
+| **Down to the 16th offer that the worker's own levels lack, and 1,024 more when a trade passes it** | Chosen. The top of a busy market has changed recently, so it does not count |
+
+## Partners that swap their buckets
+
+A worker left a store once its lookups had waited there as long as a load takes, which is 0.7 s for a snap of level 6. Those large queries passed that on every busy store. Two partners then loaded
+nearly all of each other's buckets, as urgent loads, and one's merge of level 7 took 14 s instead of 2. A worker now moves only to a store where its recent lookups have waited under half as long, and that load is in the background.
 
 ## Not built
 
@@ -88,5 +104,8 @@ Its workers then waited for the lake for a quarter of the time, and were split 2
 |---|---|
 | Loading one bucket by key range on several stores | Only the whole has a hash, and a mirror's gzip cannot be entered in the middle. No chunk waits for a bucket above 0.7 GB, unless its eviction scan is in one |
 | Letting snaps of level 6 answer for those of level 7 | Each key would go to up to 147 buckets |
+| Neighbors that share their own levels | Chunks of 4,400 ledgers have no bucket of those in common: 11.5 GB of 11.5 were distinct (projected from a run's leases) |
+| Starts where the own levels are smallest | That is once in 8,192 ledgers, which is two chunks |
+| Input that waits for the stores' loads | It is the only work that the waiting workers have |
 | Fewer distinct starts | Every snap of level 6 is needed as long as chunks are shorter than 32,768 ledgers |
 | More copies of a hot bucket | A lookup costs a store 4 bytes and 0.2 µs for each key. For 512 workers that is about one core for a bucket that all of them ask (projected) |

@@ -83,6 +83,30 @@ so each got two hedges to the same mirror, which made all of them later. A hedge
 A mirror now gets no second request for a file whose transfer has at least a quarter of the rate of its other transfers, and a hedge that is neither ahead nor 1.5 times as fast ends after a block.
 The script sent 1.10 times the bytes, in 51 s instead of 65. A first version compared the rates since the present block began. It gained nothing, because a late transfer is hedged just when a block has ended.
 
+## The own levels of splits
+
+On 175 workers, `mainnet-cluster.json` took 38.2 GB of buckets. Projected from that run's leases and the stores' logs, the first chunks' own levels were 11.5 GB and the stores' loads 13, of which races were up to 5.
+The 265 later starts needed 16.9 GB, and segments supplied a part of that.
+
+One option was to refuse the splits that save little. The scheduler ran in virtual time with 175 workers of uneven speed, which began after 10 to 30 s. Cells are emulated seconds and later starts, as means of six runs.
+
+| A split must save | Load of 2 s | Load of 5 s |
+|---|---|---|
+| 0.3 loads, as it does | 69.8; 79 | 74.7; 65 |
+| 1 load | 70.1; 68 | 78.2; 41 |
+| 1.5 loads | 70.5; 59 | 80.3; 32 |
+| 4% of the time so far | 70.3; 63 | 75.0; 55 |
+| 6% of it | 71.0; 55 | 77.4; 46 |
+| 0.3 loads, and its lease must end two loads after the mean | 70.7; 65 | 79.6; 37 |
+
+Twenty fewer starts save about 1.3 GB and cost 0.7 to 3.5 s, so the rule is unchanged. Most splits repair the uneven starts, and become rarer with those.
+
+| Other option | Projected saving | Why it was not built |
+|---|---|---|
+| A first chunk waits for the last `curr` of level 6, which a store loads as a snap | 2.2 GB | A quarter of the workers would index it only after the stores' queue |
+| Splits take levels 5 and 6 through the stores' caches | 3 to 5 GB | Each miss adds a step to a load of 2 s, on stores whose links are full |
+| A store merges a `curr` of level 6 from the segments' snaps of level 5 | 4 GB | Likewise. With `remote_level` 6 the stores [were the limit](deep-levels.md#steps) |
+
 ## A test that lost its fault
 
 `lookup-no-good-bucket.json` expects a whole snapshot when a deep bucket has no good copy. The store now merged that bucket, and never asked for it. The scenario is unchanged, but its mirrors also claim
