@@ -29,6 +29,8 @@ type conn struct {
 	signal, writeSignal chan struct{}
 	input               []packet
 	inputBytes          int
+	// idleTime is when a link with a rate limit has carried everything that c has written.
+	idleTime time.Time
 	// endTime is when the close of the peer arrives, or zero.
 	endTime                     time.Time
 	readDeadline, writeDeadline time.Time
@@ -121,12 +123,20 @@ func (c *conn) Write(data []byte) (int, error) {
 	}
 	if len(data) > 0 {
 		c.peer.inputBytes += len(data)
-		c.peer.input = append(c.peer.input, packet{bytes.Clone(data), c.drawArrivalTime()})
+		c.peer.input = append(c.peer.input, packet{bytes.Clone(data), c.drawArrivalTime().Add(c.reserveLink(len(data)))})
 		if len(c.peer.input) == 1 {
 			notify(c.peer.signal)
 		}
 	}
 	return len(data), nil
+}
+
+// reserveLink returns how long the link needs for byteCount more bytes of c, and those before them.
+func (c *conn) reserveLink(byteCount int) time.Duration {
+	byteTime := c.process.network.byteTimes[link{c.process.host, c.peer.process.host}]
+	duration := max(time.Until(c.idleTime), 0) + time.Duration(byteCount)*byteTime
+	c.idleTime = time.Now().Add(duration)
+	return duration
 }
 
 func (c *conn) awaitCapacity() error {

@@ -28,6 +28,8 @@ type Network struct {
 	// dialBlockCounts is keyed by the host that opens a connection and the one that accepts it.
 	dialBlockCounts map[link]int
 	delays          map[link]time.Duration
+	// byteTimes is how long each byte of a connection takes on a link.
+	byteTimes       map[link]time.Duration
 	poweredOffHosts map[string]bool
 	latency, jitter time.Duration
 	random          *rand.Rand
@@ -44,6 +46,7 @@ func New() *Network {
 		blockCounts:     map[link]int{},
 		dialBlockCounts: map[link]int{},
 		delays:          map[link]time.Duration{},
+		byteTimes:       map[link]time.Duration{},
 		poweredOffHosts: map[string]bool{},
 		latency:         defaultLatency,
 		lastPort:        32767,
@@ -91,6 +94,14 @@ func (n *Network) BlockConnections(from, to []string) (unblock func()) {
 func (n *Network) AddDelay(from, to []string, delay time.Duration) (remove func()) {
 	n.updateLinks(from, to, func(l link) { n.delays[l] += delay })
 	return sync.OnceFunc(func() { n.updateLinks(from, to, func(l link) { n.delays[l] -= delay }) })
+}
+
+// LimitRate limits what the hosts in from send to those in to on each connection, until remove is called.
+// The connections do not share the rate, so a bulk transfer delays no heartbeat.
+func (n *Network) LimitRate(from, to []string, bytesPerSecond int) (remove func()) {
+	byteTime := time.Second / time.Duration(bytesPerSecond)
+	n.updateLinks(from, to, func(l link) { n.byteTimes[l] += byteTime })
+	return sync.OnceFunc(func() { n.updateLinks(from, to, func(l link) { n.byteTimes[l] -= byteTime }) })
 }
 
 // ResetConnections resets both ends of every connection of host, as a middlebox does. New ones succeed.

@@ -69,6 +69,16 @@ func (f fixture) readFromServer() error {
 	return err
 }
 
+func TestRateLimitDelaysOneDirection(t *testing.T) {
+	runConnected(t, func(f fixture) {
+		remove := f.network.LimitRate(clientHosts, serverHosts, 2)
+		f.expectTransferTime(f.clientConn, f.serverConn, 2*time.Second+defaultLatency)
+		f.expectTransferTime(f.serverConn, f.clientConn, defaultLatency)
+		remove()
+		f.expectTransferTime(f.clientConn, f.serverConn, defaultLatency)
+	})
+}
+
 func TestBlockHoldsOneDirectionAndDials(t *testing.T) {
 	runConnected(t, func(f fixture) {
 		unblock := f.network.Block(serverHosts, clientHosts)

@@ -26,6 +26,7 @@ var simulatedDrawers = map[string]func(*drawer){
 	"lag":          (*drawer).drawLagFault,
 	"availability": (*drawer).drawBoundedFaults,
 	"foreign-disk": (*drawer).drawForeignDisk,
+	"objects":      (*drawer).drawObjectFaults,
 	"shards":       (*drawer).drawShardFaults,
 	"zone-series":  (*drawer).drawZoneSeries,
 	"zone-absence": (*drawer).drawZoneAbsence,

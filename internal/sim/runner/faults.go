@@ -373,7 +373,8 @@ func (f *plannedFault) isRecovering() bool {
 // isExpectedToServe reports whether process must be connected and, if it is a store, serve its segments.
 func (i *injector) isExpectedToServe(process *Process) bool {
 	fault := i.affected[process]
-	return fault == nil || slices.Contains([]string{scenario.ActionFailWrites, scenario.ActionDelay, scenario.ActionSlowDisk}, fault.Action)
+	servingActions := []string{scenario.ActionFailWrites, scenario.ActionDelay, scenario.ActionSlowDisk, scenario.ActionSlowLink}
+	return fault == nil || slices.Contains(servingActions, fault.Action)
 }
 
 // isQuietSince reports whether no fault has fired or ended since moment, and none will fire or end by itself.

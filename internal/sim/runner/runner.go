@@ -93,6 +93,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		if index >= 0 {
 			return nil, fmt.Errorf("process_faults[%d].action=%q %w", index, description.ProcessFaults[index].Action, ErrNeedsSimulator)
 		}
+		if threshold := description.Cluster.ObjectThresholdBytes; threshold != 0 {
+			return nil, fmt.Errorf("cluster.object_threshold_bytes=%d %w", threshold, ErrNeedsSimulator)
+		}
 		options.Backend = localBackend{}
 	}
 	r := &run{Options: &options, wronglyBlamed: map[protocol.Party]bool{}, report: &Report{

@@ -135,6 +135,8 @@ type Cluster struct {
 	SegmentLedgers           int    `json:"segment_ledgers,omitempty"`
 	RemoteLevel              int    `json:"remote_level,omitempty"`
 	StoreTimeoutMilliseconds int    `json:"store_timeout_ms,omitempty"`
+	// ObjectThresholdBytes is the size above which a stored bucket is an object. It needs the simulator.
+	ObjectThresholdBytes int `json:"object_threshold_bytes,omitempty"`
 }
 
 // CountProcesses returns the number of processes that a ProcessFault.Role selects from, or that of the zones.
@@ -179,6 +181,7 @@ const (
 	ActionCutPower         = "cut_power"
 	ActionDelay            = "delay"
 	ActionSlowDisk         = "slow_disk"
+	ActionSlowLink         = "slow_link"
 	ActionResetConnections = "reset_connections"
 )
 
@@ -233,6 +236,8 @@ type ProcessFault struct {
 	// DelayMilliseconds is what ActionDelay adds to each direction, and ActionSlowDisk to each sync.
 	DelayMilliseconds int    `json:"delay_ms,omitempty"`
 	Direction         string `json:"direction,omitempty"` // of a partition; empty means DirectionBoth
+	// BytesPerSecond is the rate to which ActionSlowLink limits each connection that leads to the processes.
+	BytesPerSecond int `json:"bytes_per_second,omitempty"`
 	// Stage, if set, delays the fault from AtProgress until the sync is in that stage.
 	Stage string `json:"stage,omitempty"`
 	File  string `json:"file,omitempty"` // of ActionFlipBit and ActionDeleteFile
@@ -272,7 +277,7 @@ func (f *ProcessFault) IsStateFileFault() bool { return f.File == FileIdentity |
 
 // NeedsSimulator reports whether real processes cannot be given f.
 func (f *ProcessFault) NeedsSimulator() bool {
-	return slices.Contains([]string{ActionCutPower, ActionDelay, ActionSlowDisk, ActionResetConnections}, f.Action)
+	return slices.Contains([]string{ActionCutPower, ActionDelay, ActionSlowDisk, ActionSlowLink, ActionResetConnections}, f.Action)
 }
 
 // IsDisconnecting reports whether f ends the session of a store or worker with the leader.

@@ -64,6 +64,7 @@ func (s *Scenario) Validate() error {
 	checkRange(v, "cluster.worker_memory_mb", s.Cluster.WorkerMemoryMB, 0, 1<<24)
 	checkRange(v, "cluster.emulated_replay_ms_per_ledger", s.Cluster.EmulatedReplayMillisecondsPerLedger, 0, 60_000)
 	checkRange(v, "cluster.store_timeout_ms", s.Cluster.StoreTimeoutMilliseconds, 0, MaxMilliseconds)
+	checkRange(v, "cluster.object_threshold_bytes", s.Cluster.ObjectThresholdBytes, 0, 1<<30)
 	if size := s.Cluster.SegmentLedgers; size < 0 || size%chain.CheckpointLedgers != 0 {
 		v.fail("cluster.segment_ledgers=%d is invalid, expected a multiple of %d", size, chain.CheckpointLedgers)
 	}
@@ -128,7 +129,7 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 	checkRange(v, prefix+"at_progress", f.AtProgress, 0, 1)
 	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk,
 		ActionFillDisk, ActionFailWrites, ActionFailReads, ActionFailChunks, ActionFlipBit, ActionDeleteFile,
-		ActionForeignDisk, ActionDrain, ActionCutPower, ActionDelay, ActionSlowDisk, ActionResetConnections)
+		ActionForeignDisk, ActionDrain, ActionCutPower, ActionDelay, ActionSlowDisk, ActionSlowLink, ActionResetConnections)
 	checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker, RoleFollower, RoleAll, RoleZone)
 	if f.Role == RoleZone {
 		f.validateZoneFault(v, prefix, counts)
@@ -209,6 +210,11 @@ func (f *ProcessFault) validateTimes(v *validator, prefix string) {
 		checkRange(v, prefix+"delay_ms", f.DelayMilliseconds, 1, MaxMilliseconds)
 	} else if f.DelayMilliseconds != 0 {
 		v.fail("%sdelay_ms applies only to the actions %q and %q, not to %q", prefix, ActionDelay, ActionSlowDisk, f.Action)
+	}
+	if f.Action == ActionSlowLink {
+		checkRange(v, prefix+"bytes_per_second", f.BytesPerSecond, 1, 1<<30)
+	} else if f.BytesPerSecond != 0 {
+		v.fail("%sbytes_per_second applies only to the action %q, not to %q", prefix, ActionSlowLink, f.Action)
 	}
 	if f.AfterMilliseconds == nil {
 		return

@@ -68,6 +68,8 @@ func (h *host) StartFault(fault *scenario.ProcessFault) (stop func(), err error)
 		return h.startPartition(fault.Direction), nil
 	case scenario.ActionDelay:
 		return joinStops(network.AddDelay(self, all, delay), network.AddDelay(all, self, delay)), nil
+	case scenario.ActionSlowLink:
+		return network.LimitRate(all, self, fault.BytesPerSecond), nil
 	case scenario.ActionResetConnections:
 		network.ResetConnections(h.name)
 		return func() { network.ResetConnections(h.name) }, nil

@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/runner"
 	"ledgersync/internal/sim/simulator/replayable"
+	"ledgersync/internal/storage/segment"
 )
 
 const (
@@ -35,6 +36,9 @@ func Run(t *testing.T, options runner.Options, log io.Writer, run func(context.C
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		return nil, errors.New("the request does not use the simulated network")
 	}}
+	if threshold := options.Scenario.Cluster.ObjectThresholdBytes; threshold != 0 {
+		segment.SetObjectThreshold(int64(threshold))
+	}
 	detector := startHangDetector(options.Scenario.Name)
 	replayable.Run(t, func(t *testing.T) {
 		go detector.reportProgress()

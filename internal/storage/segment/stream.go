@@ -26,6 +26,10 @@ const (
 // and may be a range. Only tests change it. See journal/deferred-gzip.md.
 var maxDeferredBytes int64 = 32 << 20
 
+// SetObjectThreshold replaces the limit of NeedsObject, so that a short chain has objects. The limit is part of
+// the stored format, so only the simulator may call this, before its process uses a segment.
+func SetObjectThreshold(sizeBytes int64) { maxDeferredBytes = sizeBytes }
+
 var (
 	streamWriterPool = sync.Pool{New: func() any {
 		return minlz.NewWriter(nil, minlz.WriterLevel(minlz.LevelFastest), minlz.WriterBlockSize(streamBlockBytes),
