@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/stellar/go-stellar-sdk/network"
@@ -18,7 +19,7 @@ const (
 	historyPageSize         = 200
 )
 
-// listNamedAccounts returns the addresses that an envelope names as a source or a counterparty.
+// listNamedAccounts returns the addresses that an envelope names as a source, as a counterparty or in a contract call.
 func listNamedAccounts(envelope *xdr.TransactionEnvelope) (addresses []string) {
 	add := func(account xdr.AccountId) { addresses = append(addresses, account.Address()) }
 	add(envelope.SourceAccount().ToAccountId())
@@ -50,10 +51,38 @@ func listNamedAccounts(envelope *xdr.TransactionEnvelope) (addresses []string) {
 			if key := body.RevokeSponsorshipOp.LedgerKey; key != nil && key.TrustLine != nil {
 				add(key.TrustLine.AccountId)
 			}
+		case xdr.OperationTypeInvokeHostFunction: // The signatures of a generated chain contain no address.
+			addresses = appendAccountAddresses(addresses, reflect.ValueOf(body.InvokeHostFunctionOp))
 		case xdr.OperationTypeCreateClaimableBalance:
 			for _, claimant := range body.CreateClaimableBalanceOp.Claimants {
 				add(claimant.V0.Destination)
 			}
+		}
+	}
+	return addresses
+}
+
+// appendAccountAddresses appends the account of each xdr.ScAddress within value, at any depth.
+func appendAccountAddresses(addresses []string, value reflect.Value) []string {
+	if address, isAddress := value.Interface().(xdr.ScAddress); isAddress {
+		if muxed := address.MuxedAccount; muxed != nil {
+			address.AccountId = &xdr.AccountId{Ed25519: &muxed.Ed25519}
+		}
+		if address.AccountId != nil {
+			addresses = append(addresses, address.AccountId.Address())
+		}
+		return addresses
+	}
+	switch kind := value.Kind(); {
+	case kind == reflect.Pointer && !value.IsNil():
+		return appendAccountAddresses(addresses, value.Elem())
+	case kind == reflect.Struct:
+		for index := range value.NumField() {
+			addresses = appendAccountAddresses(addresses, value.Field(index))
+		}
+	case kind == reflect.Slice && value.Type().Elem().Kind() != reflect.Uint8:
+		for index := range value.Len() {
+			addresses = appendAccountAddresses(addresses, value.Index(index))
 		}
 	}
 	return addresses

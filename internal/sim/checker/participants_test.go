@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/sim/generator"
@@ -48,5 +49,27 @@ func TestOwnerOfATakenOfferIsAParticipant(t *testing.T) {
 	}
 	if tradeCount == 0 {
 		t.Error("the chain has no trade")
+	}
+}
+
+// A failed call changes no balance, so only its envelope names its accounts.
+func TestAccountInAContractCallIsAParticipant(t *testing.T) {
+	source, recipient, signer := keypair.Root("source").Address(), keypair.Root("recipient").Address(), keypair.Root("signer").Address()
+	muxed := &xdr.MuxedEd25519Account{Id: 1, Ed25519: *xdr.MustAddress(recipient).Ed25519}
+	nested := &xdr.ScVec{{Type: xdr.ScValTypeScvAddress, Address: &xdr.ScAddress{MuxedAccount: muxed}}}
+	call := &xdr.InvokeHostFunctionOp{
+		HostFunction: xdr.HostFunction{InvokeContract: &xdr.InvokeContractArgs{Args: []xdr.ScVal{{Type: xdr.ScValTypeScvVec, Vec: &nested}}}},
+		Auth: []xdr.SorobanAuthorizationEntry{{Credentials: xdr.SorobanCredentials{
+			Address: &xdr.SorobanAddressCredentials{Address: xdr.ScAddress{AccountId: xdr.MustAddressPtr(signer)}},
+		}}},
+	}
+	actual := listNamedAccounts(&xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: &xdr.TransactionV1Envelope{
+		Tx: xdr.Transaction{
+			SourceAccount: xdr.MustMuxedAddress(source),
+			Operations:    []xdr.Operation{{Body: xdr.OperationBody{Type: xdr.OperationTypeInvokeHostFunction, InvokeHostFunctionOp: call}}},
+		},
+	}})
+	if expected := []string{source, recipient, signer}; !slices.Equal(slices.Compact(actual), expected) {
+		t.Errorf("accounts: expected %v, actual %v", expected, actual)
 	}
 }
