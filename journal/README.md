@@ -158,3 +158,4 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Trying to break shallow meta chunks, merged buckets and MinLZ objects](breaking-deep-levels.md)
 - [An independent check of zones, forgotten stores and index shards](zone-and-shard-check.md)
 - [An independent check of past state, tokens, the warehouse and the prover](past-state-check.md)
+- [An independent check of objects in transfer, raced loads, staged reads and relayed digests](object-transfer-check.md)

@@ -6,6 +6,9 @@ import (
 	"ledgersync/internal/stellar/bucketlist"
 )
 
+// KindObjects costs several times as much as any other simulated kind, so a campaign draws it only on request.
+const KindObjects = "objects"
+
 // useChainWithObjects selects a chain whose deep buckets are objects of up to a megabyte. It is a function of the old one.
 func (d *drawer) useChainWithObjects() {
 	variant := d.Chain.Seed % 3

@@ -26,7 +26,7 @@ var simulatedDrawers = map[string]func(*drawer){
 	"lag":          (*drawer).drawLagFault,
 	"availability": (*drawer).drawBoundedFaults,
 	"foreign-disk": (*drawer).drawForeignDisk,
-	"objects":      (*drawer).drawObjectFaults,
+	KindObjects:    (*drawer).drawObjectFaults,
 	"shards":       (*drawer).drawShardFaults,
 	"zone-series":  (*drawer).drawZoneSeries,
 	"zone-absence": (*drawer).drawZoneAbsence,

@@ -26,7 +26,7 @@ var (
 	seeds = flag.String("seeds", "1", "comma-separated seeds and ranges of seeds, such as 1-200,512")
 	kinds = flag.String(
 		"kinds",
-		strings.Join(campaign.ListSimulatedKinds(), ","),
+		strings.Join(slices.DeleteFunc(campaign.ListSimulatedKinds(), func(kind string) bool { return kind == campaign.KindObjects }), ","),
 		"comma-separated kinds of scenario to draw from each seed",
 	)
 	files          = flag.String("files", "", "comma-separated patterns of scenario files to run too, relative to the module")
