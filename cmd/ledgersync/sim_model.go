@@ -101,6 +101,7 @@ func addModelFlags(flags *pflag.FlagSet, p *model.Parameters) {
 		{&p.HostCores, "host-cores", "cores of one machine that runs every role; 0 for separate machines"},
 		{&p.CrashFraction, "crash-fraction", "share of the workers that crash once"},
 		{&p.RestartSeconds, "restart-seconds", "time until a crashed worker returns"},
+		{&p.ZoneLossFraction, "zone-loss-fraction", "share of the transactions that are committed when one zone fails permanently; 0 for never"},
 		{&p.HeaderGB, "header-gb", "size of the header files"},
 		{&p.TransactionGB, "transaction-gb", "size of the transactions files"},
 		{&p.ArchiveGB, "archive-gb", "size of the whole archive"},
@@ -216,6 +217,10 @@ func printProjection(output io.Writer, p model.Projection) error {
 	printRow("stored bytes", "%s, or %s a replica", formatBytes(p.StoredBytes), formatBytes(p.ReplicaBytes))
 	printRow("between zones", "%s", formatBytes(p.ZoneBytes))
 	printRow("bucket caches", "%s written; %.0f%% of lookups miss the page cache", formatBytes(p.BucketCacheBytes), 100*p.ColdLookupShare)
+	storeCount := float64(p.Stores)
+	printRow("mean store", "writes %s, receives %s and sends %s; the largest cached bucket is %s",
+		formatBytes((p.StoredBytes+p.BucketCacheBytes)/storeCount), formatBytes(p.StoreReceivedBytes/storeCount),
+		formatBytes(p.StoreSentBytes/storeCount), formatBytes(p.LargestBucketBytes))
 	printRow("cpu", "%.2f core-hours", p.CoreSeconds/3600)
 	printRow("leases", "%d", p.Leases)
 	printRow("afterwards", "%d stores hold %s, which grows by %s a year",

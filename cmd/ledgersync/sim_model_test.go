@@ -77,13 +77,16 @@ func TestSimModelFlagsOverrideThePreset(t *testing.T) {
 func TestSimModelRefusesInvalidFlags(t *testing.T) {
 	t.Parallel()
 	for arguments, expected := range map[string]string{
-		"--preset testnet":                          `--preset is "testnet", expected mainnet`,
-		"--preset mainnet --scenario other.json":    "--preset and --scenario",
-		"--preset mainnet --ledgers 0":              "--ledgers is 0",
-		"--preset mainnet --ledgers 4294967295":     "--ledgers is 4",
-		"--preset mainnet --price-mirror-gb -1":     "--price-mirror-gb is -1",
-		"--preset mainnet --zones 0":                "--zones is 0",
-		"--preset mainnet --source-batch-ledgers 0": "--source-batch-ledgers is 0",
+		"--preset testnet":                              `--preset is "testnet", expected mainnet`,
+		"--preset mainnet --scenario other.json":        "--preset and --scenario",
+		"--preset mainnet --ledgers 0":                  "--ledgers is 0",
+		"--preset mainnet --ledgers 4294967295":         "--ledgers is 4",
+		"--preset mainnet --price-mirror-gb -1":         "--price-mirror-gb is -1",
+		"--zone-loss-fraction 0.5":                      "--zones is 1, expected at least 3",
+		"--zone-loss-fraction 0.5 --clone":              "not supported with --clone",
+		"--zone-loss-fraction 0.5 --zones 3 --stores 1": "--replicas is 1",
+		"--preset mainnet --zones 0":                    "--zones is 0",
+		"--preset mainnet --source-batch-ledgers 0":     "--source-batch-ledgers is 0",
 	} {
 		command := newSimModelCommand()
 		command.SetOut(io.Discard)

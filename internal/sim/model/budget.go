@@ -55,6 +55,7 @@ func (c *costs) addTotals(projection *Projection, used usage) {
 	p := c.parameters
 	projection.MirrorBytes, projection.SourceBytes = used[mirrorBytes], used[sourceBytes]
 	projection.MirrorRequests, projection.SourceRequests = math.Round(used[mirrorRequests]), math.Round(used[sourceRequests])
+	projection.StoreReceivedBytes, projection.StoreSentBytes = used[storeNetwork], used[storeEgress]
 	projection.CoreSeconds = used[workerCPU] + used[storeCPU]
 	// The two ends of a transfer are in independent zones.
 	projection.ZoneBytes = used[internalBytes] * float64(p.Zones-1) / float64(p.Zones)

@@ -5,6 +5,7 @@
 package model
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -100,8 +101,10 @@ type Parameters struct {
 	SourceRefetchFraction float64
 	// CrashFraction of the workers die, evenly spread over the sync, and restart after RestartSeconds.
 	CrashFraction, RestartSeconds float64
-	SegmentLedgers                uint32
-	Prices                        Prices
+	// ZoneLossFraction, if not zero, is the share of the transactions that are committed when one zone fails permanently.
+	ZoneLossFraction float64
+	SegmentLedgers   uint32
+	Prices           Prices
 }
 
 func (p *Parameters) getReplicas() int {
@@ -165,7 +168,7 @@ func (p *Parameters) Validate() error {
 		{"price-disk-gb-month", p.Prices.DiskGBMonth, 0, 1e9}, {"price-zone-gb", p.Prices.ZoneGB, 0, 1e9},
 		{"price-mirror-gb", p.Prices.MirrorGB, 0, 1e9}, {"price-source-gb", p.Prices.SourceGB, 0, 1e9},
 		{"price-million-requests", p.Prices.MillionRequests, 0, 1e9},
-		{"mtu-bytes", p.MTUBytes, 576, 65535},
+		{"mtu-bytes", p.MTUBytes, 576, 65535}, {"zone-loss-fraction", p.ZoneLossFraction, 0, 1},
 		{"crash-fraction", p.CrashFraction, 0, 1}, {"restart-seconds", p.RestartSeconds, 0, 1e6},
 		{"segment-ledgers", float64(p.SegmentLedgers), chain.CheckpointLedgers, 4096},
 	} {
@@ -178,6 +181,21 @@ func (p *Parameters) Validate() error {
 	}
 	if !slices.Contains([]string{engine.NameReplay, engine.NameMeta, engine.NameNone}, p.Engine) {
 		return fmt.Errorf("--engine is %q, expected %s, %s or %s", p.Engine, engine.NameReplay, engine.NameMeta, engine.NameNone)
+	}
+	return p.validateZoneLoss()
+}
+
+// validateZoneLoss refuses the loss of a zone that the node would not survive, or that is not simulated.
+func (p *Parameters) validateZoneLoss() error {
+	const minZones = 3
+	switch {
+	case p.ZoneLossFraction == 0:
+	case p.IsClone:
+		return errors.New("--zone-loss-fraction is not supported with --clone")
+	case p.Zones < minZones:
+		return fmt.Errorf("--zones is %d, expected at least %d with --zone-loss-fraction", p.Zones, minZones)
+	case p.getReplicas() < 2:
+		return fmt.Errorf("--replicas is %d, expected at least 2 with --zone-loss-fraction", p.getReplicas())
 	}
 	return nil
 }

@@ -49,9 +49,9 @@ var recordedEras = []Era{{0, 225, 437, 303, 41, 101}, {20, 248, 588, 421, 68, 13
 func newMeasuredParameters(mix *mixCosts) Parameters {
 	return Parameters{
 		Engine: engine.NameReplay, Eras: mix.eras, StoredArchiveFraction: mix.storedArchiveFraction, OperationsPerTransaction: mix.operationCount,
-		TransactionMicroseconds: mix.transactionMicroseconds, MetaTransactionMicroseconds: 97, LedgerMicroseconds: 20,
+		TransactionMicroseconds: mix.transactionMicroseconds, MetaTransactionMicroseconds: 79, LedgerMicroseconds: 20,
 		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, CloneSecondsPerGB: 42, StartupSeconds: 0.4,
-		ResidentSecondsPerGB: 0.8, BucketSecondsPerGB: 32, ObjectSecondsPerGB: 20, LookupMicroseconds: 4, ColdLookupMicroseconds: 11,
+		ResidentSecondsPerGB: 0.8, BucketSecondsPerGB: 21, ObjectSecondsPerGB: 6, LookupMicroseconds: 4, ColdLookupMicroseconds: 11,
 		WorkerCores: 2, WorkerMbit: 10_000, MTUBytes: 1500, Zones: 1,
 		StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200, StoreDiskIOPS: 100_000, StoreDiskGB: 2000, StoreMemoryGB: 64,
 		SourceMbit: 80_000, SourceLatencyMilliseconds: 50, SourceBatchLedgers: 1, SegmentLedgers: uint32(chain.DefaultSegmentSize),
@@ -129,7 +129,7 @@ func NewScenarioParameters(description *scenario.Scenario, hostCores int) Parame
 	const (
 		emptyLedgerArchiveBytes = 215
 		// faultyLakeRefetchFraction was measured with the faults of the standard mirrors.
-		faultyLakeRefetchFraction = 0.35
+		faultyLakeRefetchFraction = 0.09
 	)
 	mix := &paymentsCosts
 	if description.Chain.Mix == scenario.MixPublic {

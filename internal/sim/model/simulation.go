@@ -1,9 +1,11 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -38,10 +40,15 @@ type Projection struct {
 	StoredBytes  float64  `json:"stored_bytes"` // of all replicas
 	// BucketCacheBytes is what all stores write to their bucket caches.
 	BucketCacheBytes float64 `json:"bucket_cache_bytes"`
-	CoreSeconds      float64 `json:"core_seconds"`
-	Leases           int     `json:"leases"`
-	Workers          int     `json:"workers"`
-	Stores           int     `json:"stores"`
+	// LargestBucketBytes is the largest file in one of those caches.
+	LargestBucketBytes float64 `json:"largest_bucket_bytes"`
+	// StoreReceivedBytes and StoreSentBytes are the traffic on the links of all stores.
+	StoreReceivedBytes float64 `json:"store_received_bytes"`
+	StoreSentBytes     float64 `json:"store_sent_bytes"`
+	CoreSeconds        float64 `json:"core_seconds"`
+	Leases             int     `json:"leases"`
+	Workers            int     `json:"workers"`
+	Stores             int     `json:"stores"`
 	// MirrorBucketBytes is the part of MirrorBytes that is buckets.
 	MirrorBucketBytes float64 `json:"mirror_bucket_bytes"`
 	MirrorRequests    float64 `json:"mirror_requests"`
@@ -80,6 +87,7 @@ type worker struct {
 	cachedBuckets  map[bucket]bool // survives a crash; the workers of one machine share it
 	downUntil      time.Time
 	isConnected    bool
+	isLost         bool // with its zone
 }
 
 type simulation struct {
@@ -101,6 +109,10 @@ type simulation struct {
 	scan        evictionScan
 	// bucketCacheBytes is what the stores write to their caches, and mirrorInputBytes what the mirrors send besides buckets.
 	bucketCacheBytes, mirrorInputBytes float64
+	largestBucketBytes                 float64
+	// storeCount is the number of stores that run.
+	storeCount float64
+	isZoneLost bool
 }
 
 // Project simulates one sync.
@@ -133,6 +145,7 @@ func Project(ctx context.Context, p Parameters) (Projection, error) {
 			s.crashWorker(s.ordered[crashed*p.Workers/crashCount])
 			crashed++
 		}
+		s.loseZoneIfDue()
 		if err := errors.Join(ctx.Err(), s.step(stepSeconds)); err != nil {
 			return Projection{}, err
 		}
@@ -140,7 +153,7 @@ func Project(ctx context.Context, p Parameters) (Projection, error) {
 	}
 	s.addTotals(&projection, s.used)
 	projection.MirrorBucketBytes = s.used[mirrorBytes] - s.mirrorInputBytes
-	projection.BucketCacheBytes = s.bucketCacheBytes
+	projection.BucketCacheBytes, projection.LargestBucketBytes = s.bucketCacheBytes, s.largestBucketBytes
 	projection.ColdLookupShare = s.coldShare
 	projection.Leases = s.scheduler.GetCounters().Leases
 	return projection, nil
@@ -149,7 +162,7 @@ func Project(ctx context.Context, p Parameters) (Projection, error) {
 func newSimulation(p *Parameters) (*simulation, error) {
 	s := &simulation{costs: newCosts(p), size: chain.SegmentSize(p.SegmentLedgers), capacity: p.getCapacity(), workers: map[string]*worker{}, now: time.Unix(0, 0)}
 	s.bucketLoads, s.hasObject = map[bucket]*task{}, map[bucket]bool{}
-	s.scan = s.simulateEvictionScan()
+	s.scan, s.storeCount = s.simulateEvictionScan(), float64(p.Stores)
 	target := chain.Sequence(p.Ledgers).LastCheckpoint()
 	anchors := new(trust.Anchors)
 	for ledger := target; ledger > 0; ledger = (ledger - 1).LastCheckpoint() {
@@ -215,57 +228,73 @@ type consumer struct {
 	// demand is what it uses a second at speed 1.
 	demand usage
 	speed  float64
+	// connectionCount is its weight at a full mirror.
+	connectionCount float64
 }
 
 // listConsumers returns what runs in the next seconds, each at the speed that its own machine allows.
-func (s *simulation) listConsumers(seconds float64) (consumers []consumer) {
-	for _, t := range s.storeTasks {
-		if !t.isWaiting() {
-			consumers = append(consumers, consumer{task: t, demand: t.getDemand(), speed: 1})
-		}
-	}
+func (s *simulation) listConsumers(seconds float64) []consumer {
+	consumers := s.listStoreConsumers(seconds)
 	for _, w := range s.ordered {
 		speed := 1 / float64(max(len(w.leases), s.parameters.countChunkSlots()))
 		for _, l := range w.leases {
 			if t := l.getRunningTask(); t != nil {
-				consumers = append(consumers, consumer{task: t, demand: t.getDemand(), speed: speed})
+				c := consumer{task: t, demand: t.getDemand(), speed: speed, connectionCount: streamConnections}
+				if t == l.preparation {
+					c.connectionCount = preparationConnections
+				}
+				consumers = append(consumers, c)
 			} else if !l.isStarting() {
 				var demand usage
 				next := s.getLeaseUsage(l, max(s.findReach(l, l.credit+seconds*speed), min(l.Replayed+1, l.Range.Last)))
 				demand.add(next, 1/s.getSeconds(next))
-				consumers = append(consumers, consumer{lease: l, demand: demand, speed: speed})
+				consumers = append(consumers, consumer{lease: l, demand: demand, speed: speed, connectionCount: streamConnections})
 			}
 		}
 	}
 	return consumers
 }
 
-// shareCapacity lowers the speeds of consumers to what the shared resources supply.
-// Each is divided max-min fairly, so that a consumer that needs little of it is not slowed.
+// claim is the rate at which a consumer would use a resource, for each unit of its weight.
+type claim struct{ rate, weight float64 }
+
+// shareCapacity lowers the speeds of consumers to what the shared resources supply. Each is divided max-min
+// fairly, so that a consumer that needs little of it is not slowed. The mirrors are divided by connection.
 func (s *simulation) shareCapacity(consumers []consumer) {
-	rates := make([]float64, len(consumers))
+	claims := make([]claim, len(consumers))
 	for resource := firstShared; resource < firstUnlimited; resource++ {
 		for i := range consumers {
-			rates[i] = consumers[i].demand[resource] * consumers[i].speed
+			weight := 1.0
+			if resource == mirrorBytes {
+				weight = consumers[i].connectionCount
+			}
+			claims[i] = claim{consumers[i].demand[resource] * consumers[i].speed / weight, weight}
 		}
-		limit := findFairShare(slices.Sorted(slices.Values(rates)), s.capacity[resource])
+		limit := findFairShare(claims, s.capacity[resource])
 		for i := range consumers {
-			if rates[i] > limit {
-				consumers[i].speed *= limit / rates[i]
+			if claims[i].rate > limit {
+				consumers[i].speed *= limit / claims[i].rate
 			}
 		}
 	}
 }
 
-// findFairShare returns the cap on ascending demands under which they sum to at most capacity.
-func findFairShare(demands []float64, capacity float64) float64 {
-	for i, demand := range demands {
-		if share := capacity / float64(len(demands)-i); demand > share {
+// findFairShare returns the cap on the rates of claims under which their weighted sum is at most capacity.
+func findFairShare(claims []claim, capacity float64) float64 {
+	var totalWeight, totalRate float64
+	for _, c := range claims {
+		totalWeight, totalRate = totalWeight+c.weight, totalRate+c.rate*c.weight
+	}
+	if totalRate <= capacity {
+		return math.Inf(1)
+	}
+	for _, c := range slices.SortedFunc(slices.Values(claims), func(a, b claim) int { return cmp.Compare(a.rate, b.rate) }) {
+		if share := capacity / totalWeight; c.rate > share {
 			return share
 		}
-		capacity -= demand
+		capacity, totalWeight = capacity-c.rate*c.weight, totalWeight-c.weight
 	}
-	return slices.Max(append(demands, 0))
+	return math.Inf(1)
 }
 
 func (s *simulation) step(seconds float64) error {
@@ -283,7 +312,7 @@ func (s *simulation) step(seconds float64) error {
 	}
 	s.storeTasks = slices.DeleteFunc(s.storeTasks, (*task).isDone)
 	for _, w := range s.ordered {
-		if s.now.Before(w.downUntil) {
+		if w.isLost || s.now.Before(w.downUntil) {
 			continue
 		}
 		report := &protocol.WorkerReport{ChunkSlots: s.parameters.countChunkSlots()}

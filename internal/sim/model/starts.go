@@ -103,20 +103,25 @@ func (s *simulation) getLeaseUsage(l *lease, last chain.Sequence) usage {
 func (s *simulation) openDeepBuckets(l *lease) {
 	p, checkpoint := s.parameters, l.Replayed.LastCheckpoint()
 	l.baseLedger = l.Replayed
-	l.awaited = bucketlist.ListDeepParts(checkpoint, p.RemoteLevel)
-	for _, position := range l.awaited {
-		s.requestBucket(position)
-	}
+	s.awaitDeepBuckets(l)
 	var amount usage
 	if l.Replayed < s.lastExecuted {
 		amount[workerCPU] = s.getSnapshotBytes(checkpoint) / 1e9 * p.ResidentSecondsPerGB
 	}
 	var scanLoads []*task // No smaller bucket can answer for the scanned one.
 	for _, position := range s.scan.listDeepBuckets(checkpoint, checkpoint, p.RemoteLevel) {
-		scanLoads = append(scanLoads, s.requestBucket(position))
+		scanLoads = append(scanLoads, s.requestBucket(position).markUrgent())
 	}
 	l.residents = s.newWorkerTask(amount, scanLoads...)
 	s.pollStores(l)
+}
+
+// awaitDeepBuckets has the stores load the deep buckets of l.baseLedger, and l wait for them.
+func (s *simulation) awaitDeepBuckets(l *lease) {
+	l.awaited = bucketlist.ListDeepParts(l.baseLedger.LastCheckpoint(), s.parameters.RemoteLevel)
+	for _, position := range l.awaited {
+		s.requestBucket(position)
+	}
 }
 
 // pollStores ends the wait of l, and with it the preparation, once the stores can answer.
@@ -138,10 +143,16 @@ func (s *simulation) pollStores(l *lease) {
 func (s *simulation) requestParts(parts []bucketlist.Position) (isUsable bool) {
 	level := s.parameters.RemoteLevel
 	loading := slices.DeleteFunc(slices.Clone(parts), func(part bucketlist.Position) bool { return s.requestBucket(part).isDone() })
-	if slices.ContainsFunc(loading, func(part bucketlist.Position) bool { return !part.HasLookupInputs(level) }) {
+	isUsable = true
+	for _, part := range loading {
+		if !part.HasLookupInputs(level) {
+			s.requestBucket(part).markUrgent()
+			isUsable = false
+		}
+	}
+	if !isUsable {
 		return false
 	}
-	isUsable = true
 	for _, part := range loading {
 		if !s.requestParts(part.ListLookupInputs(level)) {
 			isUsable = false
@@ -179,7 +190,7 @@ func (s *simulation) newWholeLoad(checkpoint chain.Sequence, cached map[bucket]b
 			cached[b] = true
 			amount.add(usage{workerCPU: p.SnapshotSecondsPerGB / 1e9, workerNetwork: 1}, sizeBytes)
 			if !isCurr && level >= firstStoreSnapLevel && p.HostCores == 0 {
-				loads = append(loads, s.requestBucket(position))
+				loads = append(loads, s.requestBucket(position).markUrgent())
 				amount.add(usage{storeEgress: 1, internalBytes: 1, storeCPU: p.StoreSecondsPerGB / 1e9}, sizeBytes)
 			} else {
 				amount.add(newMirrorUsage(sizeBytes), 1)

@@ -1,20 +1,28 @@
 package model
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/segment"
 )
 
 const (
 	// secondLoadShare is the share of the loaded bytes that a second store copies and loads, because the first is slow or overloaded.
-	secondLoadShare = 0.6
+	secondLoadShare = 0.2
 	// pieceBytes is the mean size of one request for a bucket.
 	pieceBytes = 1e6
 	// maxAwaitedInputLevel is the deepest level whose snaps a merge waits for.
 	maxAwaitedInputLevel = 7
+	// A full mirror divides its bandwidth by connection. A chunk or a load has streamConnections, a chunk that
+	// prepares its input has preparationConnections, and the urgent loads of a store share urgentStoreConnections.
+	streamConnections, preparationConnections, urgentStoreConnections = 4, 2, 32
+	// roundingMargin lets a task end in the step for whose length its speed was computed.
+	roundingMargin = 1.001
 )
 
 // task is work of a store, or a part of the start of a chunk. It begins when all tasks in after are done.
@@ -23,6 +31,10 @@ type task struct {
 	// seconds is its duration when no shared resource limits it, and remainingShare the part that is not done.
 	seconds, remainingShare float64
 	after                   []*task
+	// leader, if not nil, writes the file that the task reads. The task runs beside it, and never gets ahead of it.
+	leader *task
+	// rank is the position of a bucket's load in the stores' queues. It is nil for any other task.
+	rank *bucketcache.Rank
 }
 
 func newTask(amount usage, seconds float64, after ...*task) *task {
@@ -36,6 +48,28 @@ func (t *task) isWaiting() bool {
 	return slices.ContainsFunc(t.after, func(other *task) bool { return !other.isDone() })
 }
 
+func (t *task) isUrgent() bool { return t.rank != nil && !t.rank.IsBackground }
+
+// markUrgent records that a worker is idle until the load t, and therefore its inputs, have ended. It returns t, which may be nil.
+func (t *task) markUrgent() *task {
+	if t.isDone() || t.isUrgent() {
+		return t
+	}
+	t.rank.IsBackground = false
+	for _, input := range t.after {
+		input.markUrgent()
+	}
+	return t
+}
+
+// getAvailableShare returns the part of t that is not done, and whose input exists.
+func (t *task) getAvailableShare() float64 {
+	if t.leader == nil {
+		return t.remainingShare
+	}
+	return max(t.remainingShare-t.leader.remainingShare, 0)
+}
+
 // getDemand returns what t uses a second when no shared resource limits it.
 func (t *task) getDemand() (demand usage) {
 	demand.add(t.amount, 1/t.seconds)
@@ -44,7 +78,7 @@ func (t *task) getDemand() (demand usage) {
 
 // advanceTask runs t for the given time at its own speed.
 func (s *simulation) advanceTask(t *task, seconds float64) {
-	share := min(t.remainingShare, seconds/t.seconds)
+	share := min(t.getAvailableShare(), seconds/t.seconds)
 	s.used.add(t.amount, share)
 	t.remainingShare -= share
 }
@@ -53,6 +87,41 @@ func (s *simulation) addStoreTask(amount usage, seconds float64, after ...*task)
 	t := newTask(amount, seconds, after...)
 	s.storeTasks = append(s.storeTasks, t)
 	return t
+}
+
+// listStoreConsumers returns the tasks of the stores that run in the next seconds. A store loads
+// one bucket for each core: first those for which a worker is idle, and among those the oldest.
+func (s *simulation) listStoreConsumers(seconds float64) (consumers []consumer) {
+	var urgent, background []*task
+	for _, t := range s.storeTasks {
+		switch {
+		case t.isWaiting():
+		case t.isUrgent():
+			urgent = append(urgent, t)
+		case t.rank != nil:
+			background = append(background, t)
+		default:
+			speed := min(1, t.getAvailableShare()*t.seconds/seconds*roundingMargin)
+			consumers = append(consumers, consumer{task: t, demand: t.getDemand(), speed: speed, connectionCount: 1})
+		}
+	}
+	compareAge := func(a, b *task) int { return cmp.Compare(a.rank.Checkpoint, b.rank.Checkpoint) }
+	slices.SortStableFunc(urgent, compareAge)
+	slices.SortStableFunc(background, compareAge)
+	// A slot passes to the next load as soon as one ends, also within a step.
+	slotCount := s.storeCount * math.Ceil(s.parameters.StoreCores)
+	urgentConnections := max(urgentStoreConnections*min(1, s.storeCount/min(float64(len(urgent)), slotCount)), streamConnections)
+	for _, t := range slices.Concat(urgent, background) {
+		if slotCount <= 0 {
+			break
+		}
+		c := consumer{task: t, demand: t.getDemand(), speed: min(1, t.remainingShare*t.seconds/seconds*roundingMargin)}
+		if c.connectionCount = streamConnections; t.isUrgent() {
+			c.connectionCount = urgentConnections
+		}
+		consumers, slotCount = append(consumers, c), slotCount-c.speed
+	}
+	return consumers
 }
 
 // newMirrorUsage returns the usage of the mirrors that send sizeBytes of buckets.
@@ -125,18 +194,21 @@ func (s *simulation) requestBucket(position bucketlist.Position) *task {
 		amount[storeNetwork] += sizeBytes
 	}
 	s.bucketLoads[b] = s.addStoreTask(amount, seconds, inputLoads...)
+	s.bucketLoads[b].rank = &bucketcache.Rank{IsBackground: true, Checkpoint: b.to}
+	s.largestBucketBytes = max(s.largestBucketBytes, sizeBytes/compressionRatio)
 	s.bucketCacheBytes += amount[storeDisk]
 	return s.bucketLoads[b]
 }
 
-// requestObjects has the stores load and compress the deep buckets that the segments of ledgers hold.
+// requestObjects has the stores load the deep buckets that the segments of ledgers hold, and compress each while it loads.
 // The cost of storing the results is part of the cost of the ledgers.
 func (s *simulation) requestObjects(ledgers chain.Range) {
 	for _, object := range listObjects(ledgers, s.parameters.RemoteLevel) {
 		if b := getBucket(object); !s.hasObject[b] {
 			s.hasObject[b] = true
 			seconds := s.getBucketBytes(b) / 1e9 * s.parameters.ObjectSecondsPerGB
-			s.addStoreTask(usage{storeCPU: seconds}, seconds, s.requestBucket(object))
+			load := s.requestBucket(object)
+			s.addStoreTask(usage{storeCPU: seconds}, seconds).leader = load
 		}
 	}
 }
