@@ -98,6 +98,19 @@ about 200,000 keys (estimated) to each of 12 to 25 buckets. They were the owners
 A worker left a store once its lookups had waited there as long as a load takes, which is 0.7 s for a snap of level 6. Those large queries passed that on every busy store. Two partners then loaded
 nearly all of each other's buckets, as urgent loads, and one's merge of level 7 took 14 s instead of 2. A worker now moves only to a store where its recent lookups have waited under half as long, and that load is in the background.
 
+## Buckets that moved with the replica groups
+
+One run of the mainnet chain had a tail of 20 s. A store's disk was blocked for 25 s, and another's briefly, so the leader planned the replica groups again several times. Each plan ranked other stores first for many buckets.
+The last splits then had three stores load a scanned bucket of 2.8 GB, for 16 to 22 s each, while the store that had it was still connected.
+
+| Option | Verdict |
+|---|---|
+| Rank buckets by a list of stores that never changes | A new store would never get one |
+| Ask every store before each load | About 50,000 requests at the start of a sync |
+| **Ask the stores that ranked first or second in the worker's earlier lists** | Chosen. It costs nothing while the ranking holds |
+
+A bucket that only the blocked store had was needed too, and took 27 s to merge elsewhere. That cost remains whenever such a store does not answer.
+
 ## Not built
 
 | Option | Why not |

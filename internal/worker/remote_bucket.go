@@ -101,7 +101,7 @@ func (b *remoteBucket) sendQuery(l *lease, query []byte, isBackground bool) ([]b
 	defer outage.clearProblem()
 	allowsRace := true
 	for retries := w.startRetries(problemLookup); ; {
-		last := b.lastAddress.Load()
+		last := b.getHolder(l)
 		routes, storesChanged := b.listRoutes(l, last)
 		failure, fullCount, unavailableCount := errNoConnectedStore, 0, 0
 		if len(routes) == 0 {
@@ -143,6 +143,14 @@ func (b *remoteBucket) sendQuery(l *lease, query []byte, isBackground bool) ([]b
 			return nil, context.Cause(l.ctx)
 		}
 	}
+}
+
+// getHolder returns b.lastAddress, which it first sets to any store that an earlier ranking has made load the bucket.
+func (b *remoteBucket) getHolder(l *lease) *string {
+	if b.lastAddress.Load() == nil {
+		b.lastAddress.CompareAndSwap(nil, b.findEarlierHolder(l))
+	}
+	return b.lastAddress.Load()
 }
 
 // countLookupRetry counts a retry, unless the end of the lease has caused it.

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -30,6 +31,7 @@ type lookupFixture struct {
 	isLoaded    chan struct{}
 	firstName   string
 	failsMerges atomic.Bool
+	loadedBytes atomic.Int64 // at the first store
 	// isUrgent is whether the last request to the second store was not in the background.
 	isUrgent atomic.Bool
 }
@@ -75,6 +77,10 @@ func writeAnswer(response http.ResponseWriter, records string, queueTime time.Du
 }
 
 func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.Request) {
+	if request.URL.Query().Get(storeclient.ScopeParameter) == string(storeclient.ScopeProgress) {
+		_, _ = fmt.Fprint(response, f.loadedBytes.Load())
+		return
+	}
 	if _, _ = io.Copy(io.Discard, request.Body); f.silentCount.Add(-1) >= 0 {
 		<-request.Context().Done()
 		return
@@ -143,6 +149,22 @@ func TestLookupsStayWhileTheSecondStoreIsOverloadedToo(t *testing.T) {
 		f.requireAnswer("first")
 		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
 	})
+}
+
+func TestNewChunkAsksTheStoreThatHasTheBucketAfterTheRankingChanges(t *testing.T) {
+	for loadedBytes, expected := range map[int64]string{0: "second", 1 << 30: "first"} {
+		bubble.Run(t, func(t *bubble.T) {
+			f := newLookupFixture(t)
+			f.loadedBytes.Store(loadedBytes)
+			close(f.isLoaded)
+			stores := slices.Clone(f.lease.worker.stores)
+			other := slices.IndexFunc(stores, func(store protocol.StoreInfo) bool { return store.Name != f.firstName })
+			stores[other].Groups = []protocol.GroupMembership{{Weight: 1}}
+			f.lease.worker.stores = stores
+			f.bucket = &remoteBucket{}
+			f.requireAnswer(expected)
+		})
+	}
 }
 
 func TestEachBucketIsAskedIfAMergedQueryFails(t *testing.T) {
