@@ -80,7 +80,7 @@ func (p *Parameters) getCapacity() usage {
 const (
 	// A lookup reads each deep version of an entry that the worker's own levels lack. So for each byte that reaches the first deep level,
 	// the stores receive lookupRequestRatio bytes and send lookupReplyRatio, in entries of entryBytes.
-	lookupRequestRatio, lookupReplyRatio, entryBytes = 1.7, 3.1, 60
+	lookupRequestRatio, lookupReplyRatio, entryBytes = 1.1, 2.2, 60
 	// checkpointRequests counts the header file and the transactions file.
 	checkpointRequests = 2
 	// sourceConcurrency is the requests that a worker has in flight at a meta source.

@@ -51,7 +51,7 @@ func newMeasuredParameters(mix *mixCosts) Parameters {
 		Engine: engine.NameReplay, Eras: mix.eras, StoredArchiveFraction: mix.storedArchiveFraction, OperationsPerTransaction: mix.operationCount,
 		TransactionMicroseconds: mix.transactionMicroseconds, MetaTransactionMicroseconds: 79, LedgerMicroseconds: 20,
 		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, CloneSecondsPerGB: 42, StartupSeconds: 0.4,
-		ResidentSecondsPerGB: 0.8, BucketSecondsPerGB: 21, ObjectSecondsPerGB: 6, LookupMicroseconds: 4, ColdLookupMicroseconds: 11,
+		ResidentSecondsPerGB: 0.3, BucketSecondsPerGB: 21, ObjectSecondsPerGB: 6, LookupMicroseconds: 4, ColdLookupMicroseconds: 11,
 		WorkerCores: 2, WorkerMbit: 10_000, MTUBytes: 1500, Zones: 1,
 		StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200, StoreDiskIOPS: 100_000, StoreDiskGB: 2000, StoreMemoryGB: 64,
 		SourceMbit: 80_000, SourceLatencyMilliseconds: 50, SourceBatchLedgers: 1, SegmentLedgers: uint32(chain.DefaultSegmentSize),
