@@ -280,3 +280,123 @@ Two wrong guesses:
 - **A load uses 1.85 cores,** as on an idle machine. On the cluster the largest took 32 s a GB from start to end, so a load is again one core.
 
 The state is the least certain input. The published 12 to 13 GB is taken as compressed. If it is not, the sync takes 35 minutes, with 1.9 TB from the mirrors and 5.0 TB a replica.
+
+## Ordered loads, overlapped objects and a lost zone
+
+### Mechanisms
+
+| The product | The model before | Now |
+|---|---|---|
+| [An object is encoded while its bucket loads](large-objects.md) | After the load | Beside it, and never ahead of it |
+| [A store loads one bucket a core, the urgent and oldest first](first-loads.md) | All at once | That order, in one queue for all stores |
+| A store's urgent loads share 32 requests, and prepared input has 2 | An equal share of the mirrors for each download | Shares by connection. The 4 for any other download is an estimate |
+| A zone may be lost | Not modelled | `--zone-loss-fraction` removes its workers and its share of the stores' capacity, and a third of the buckets load again |
+
+### Unit costs
+
+None comes from a time to synced, or from a cluster run of `mainnet-cluster.json`. The cluster figures are of `public-cluster.json` on 175 one-core workers and 16 four-core stores.
+
+| Cost | Before | Now | Source |
+|---|---|---|---|
+| Seconds a GB to load a bucket | 32 | 21 | The largest load at 594b8d7f. It took 14 in another run, and 39 in two with overloaded mirrors. Loads of under 1.3 GB took up to 150, with their time in the queue |
+| Seconds a GB for an object | 20 | 6 | An idle core's 4, slowed as the load is. The largest objects ended within 1 s of their loads |
+| Second loads | 0.6 | 0.2 | 0.11, 0.15 and 0.21 in three runs |
+| µs a transaction of meta | 97 | 79 | Three pairs of syncs of 2M transactions, side by side on one machine. With 42% of meta, the workers took 1.16, 1.15 and 1.11 times the CPU time |
+| Refetched share of a faulty lake | 0.35 | 0.09 | One sync of 2M transactions by 12 workers on one machine |
+| Seconds to the first lease | 2 | 1.2 | The workers' logs |
+| Seconds of resident entries for each GB of state | 0.8 | 0.3 | Later starts took 2.6 s at 1afeaba5 instead of 4.6, less the small levels |
+| Bytes of requests; of replies, for each byte that reaches level 6 | 1.7; 3.1 | 1.1; 2.2 | 3.9 and 10.2 GB at 1afeaba5 |
+
+The workers' CPU time was 7,681 to 8,278 core-s against 7,789 before, so 59 µs a transaction stays.
+
+```sh
+ledgersync sim model --scenario SCENARIO --host-cores 0 --remote-level 7 --worker-cores 0.79 --store-cores 2.2 --store-memory-gb 16 --startup-seconds 1.2 --store-mbit-s 2000 \
+  --store-disk-mb-s 230 --worker-mbit-s 1740 --mtu-bytes 60000 --mirror-mbit-s 5000,5000,5000,5000,5000,10 --source-mbit-s 25000
+```
+
+### Errors
+
+The model gives 69.6 s for `public-cluster.json` and 76.5 s for `mainnet-cluster.json`. Before the last two rows of the table it gave 71.4 and 76.9 s, which were recorded before the runs at 1afeaba5 were read.
+
+| Chain | Run | Measured seconds | Error |
+|---|---|---|---|
+| Public, used for the costs | 594b8d7f | 73.5 | -5% |
+| | 1afeaba5 | 76.6 | -9%; -7% as a prediction |
+| | ee3050f5 twice, and 1bca6ffb, with overloaded mirror machines | 84.9, 103.1 and 94.9 | -18% to -32% |
+| Mainnet | 24f4e9d8, without queries; until the last upload | 103 | **-26%** |
+| | 1afeaba5 | 108.5 | **-29%** |
+
+**The goal of 15% is missed again,** and by more than before: the model became faster by 19 s, and the sync by 17. In the runs with overloaded mirrors, the host took half or more of the cores of some mirror machines.
+Three more such runs, one public and two mainnet, were stopped unfinished. The model does not try to predict those.
+
+| `mainnet-cluster.json` at 1afeaba5 | Model | Measured |
+|---|---|---|
+| GB from the mirrors; from the lakes | 47.6; 31.9 | 48.3; 31.1 |
+| GB a replica | 69.9 | 70.2 |
+| Core-hours | 2.85 | 3.08 |
+| GB of the largest cached bucket | 2.98 | 2.94 |
+| GB loaded into the caches | 50 | 65, with loads after the sync |
+| Leases | 286 | 430 |
+
+The amounts are right, and the waits are not. Of the 32 s, about 20 are a tail after 90% of the workers had finished: a few waited for lookups, while buckets of 2.3 and 2.9 GB were loaded again as urgent. The model never loads a bucket again while its store runs.
+Before that, workers waited for input, lookups and uploads for 8% of the time, which the model's never do. The first load of the 2.9 GB took 37 s a GB; with that cost the model gives 83.8 s. Nothing was fitted to these.
+In the earlier mainnet run, workers waited 14% of the time for one lake that served 5,000 requests a second. The model limits a lake only by bytes and latency.
+
+The public total also hides errors. All of the model's workers have started after 12 s, where half of the real ones had closed a ledger after 20 and 28 s: a real chunk waits for the slowest of 16 queues.
+
+### Prediction for `mainnet-large.json`
+
+Recorded before any run of that chain: 302M transactions on 512 one-core workers and 48 four-core stores in three zones.
+
+```sh
+ledgersync sim model --scenario scenarios/mainnet-large.json --host-cores 0 --remote-level 7 --worker-cores 0.79 --store-cores 2.2 --store-memory-gb 2.4 \
+  --startup-seconds 1.2 --store-mbit-s 2000 --store-disk-mb-s 230 --worker-mbit-s 1740 --mtu-bytes 60000 --mirror-mbit-s 75000 --source-mbit-s 75000
+```
+
+Half of 2.4 GB is the page cache, which is half of a mean store's bucket cache. The mirrors are assumed to be 24 machines, each as fast as one of the 8 above. The disks have the default of 100,000 reads a second, which **was not measured** on those machines.
+
+| | All zones | With `--zone-loss-fraction 0.5` |
+|---|---|---|
+| **Seconds to synced** | **84** | **111** |
+| Over the model's time for `mainnet-cluster.json`; over the left column | 1.10 | 1.32 |
+| GB from the mirrors; from the lakes | 195; 80 | 228; 84 |
+| GB a replica | 175 | 175 |
+| Core-hours | 7.8 | 8.3 |
+| GB written to all bucket caches | 115 | 153 |
+
+If the error of `mainnet-cluster.json` repeats, the runs take 119 and 158 s. That is a correction by hand, and not the prediction. The assumptions matter more:
+
+| Change | Seconds |
+|---|---|
+| Mirrors and lakes of 50; 25 Gbit/s each | 90; 109 |
+| Disks with 30,000; 10,000 reads a second | 90; 219 |
+| No limit on the page cache | 84 |
+| Loads at 14; 37 s a GB | 81; 137, and 180 with the lost zone |
+
+The last row is the largest bucket, of 7.6 GB. Its load alone takes 70 s, so at this size one bucket nearly sets the time again.
+The model has no delay for noticing the lost zone. It also assumes that the sync ends within `store_timeout` of the loss, which is 60 s here and barely holds; after that, the watermark waits for new copies of the unstitched segments.
+
+| One store | Mean | The busiest, estimated from the runs on 16 stores |
+|---|---|---|
+| Segments and index | 7.3 GB; about 9 with the lost zone, and 10.9 once its replicas are restored | 1.2 times that |
+| Bucket cache, without eviction | 2.4 GB; about 4 with the lost zone | 14 to 20 GB, which is 1.8 to 2.6 times the largest bucket |
+| Disk | 9.7 GB; about 13 with the lost zone | **22 to 28 GB; up to 31 with the lost zone** |
+| Received; sent | 8.7; 0.9 GB, or 0.8 Gbit/s inbound over the sync | 1.2 times that. Real stores sent 2.4 to 2.7 times the model's bytes, with queries and tunnels |
+| Disk reads | 2.0 million, or 34,000 a second for a minute | |
+
+A disk with 24 GB free therefore holds a mean store, but not certainly the busiest. The default `bucket_cache_mb` of 32 GiB exceeds that disk. About 12,000 holds the largest bucket and leaves room for the segments.
+Rows about the busiest store and the survivors of a zone are computed by hand, since the model has only sums.
+
+### The public network
+
+The preset now gives 38.2 minutes instead of 49.8, with 2.23 TB from the mirrors and 5.48 TB a replica. The mirrors are full from the start to the end: 37 minutes are their bytes at 8 Gbit/s.
+
+| Minutes | Lake | Chunks that wait for the stores, of 512 |
+|---|---|---|
+| 0 to 6 | Idle | Nearly all |
+| 6 to 15 | Idle | Falling to 190 |
+| 15 to 33 | Full from minute 18 | About 20 at most, from minute 18 |
+| 33 to 38 | Ending | Under 20 |
+
+Nearly all of the gain is the share of the mirrors that urgent loads get: with equal shares and everything else as it is now, the model gives 49.2 minutes. That share follows from the counts of connections,
+and no run has measured it, or had a bucket above 3.2 GB. So the target of 45 minutes is met only as far as that assumption holds. The target of 2.5 TB is met, and that of 5 TB a replica is missed.
