@@ -93,6 +93,8 @@ about 200,000 keys (estimated) to each of 12 to 25 buckets. They were the owners
 | A smaller fixed depth | A busy market would cost a round trip in each chunk, and a deep trade one for each offer |
 | **Down to the 16th offer that the worker's own levels lack, and 1,024 more when a trade passes it** | Chosen. The top of a busy market has changed recently, so it does not count |
 
+In the next run of the public chain, the median time after the offers fell from 2.1 and 3.2 s to 0.7, and that of a split's load from 4.7 and 5.1 s to 2.5 (measured, two runs before and one after).
+
 ## Partners that swap their buckets
 
 A worker left a store once its lookups had waited there as long as a load takes, which is 0.7 s for a snap of level 6. Those large queries passed that on every busy store. Two partners then loaded

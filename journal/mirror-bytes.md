@@ -101,6 +101,8 @@ One option was to refuse the splits that save little. The scheduler ran in virtu
 
 Twenty fewer starts save about 1.3 GB and cost 0.7 to 3.5 s, so the rule is unchanged. Most splits repair the uneven starts, and become rarer with those.
 
+With [fewer hedges](overloaded-mirrors.md) and about 200 later starts, one run took 48.3 GB instead of 52.5, of which 34.2 were buckets (measured).
+
 | Other option | Projected saving | Why it was not built |
 |---|---|---|
 | A first chunk waits for the last `curr` of level 6, which a store loads as a snap | 2.2 GB | A quarter of the workers would index it only after the stores' queue |

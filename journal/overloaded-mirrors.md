@@ -30,6 +30,8 @@ The counts are from `TestFileThatIsSlowFromEveryMirrorIsNotRequestedManyTimes`, 
 Two paths remain, and each at most doubles a file's connections: a [rival transfer](transfer-races.md), and the race of a store that is itself slow. A retry after a stall or an error replaces its request.
 A hard limit on the hedges was not tried again, since false hedges then make a real stall cost [15 s or more](mirror-pool.md#saturation-and-429).
 
+In one run of the public chain with all five changes, the slowest machine wrote 7.3 GB and sent 6.7, at 135 MB/s for the first 19 s. Half of the workers closed a ledger after 27.5 s, and the sync took 76.6 s.
+
 ## Pieces in flight
 
 | Option | Outcome |
