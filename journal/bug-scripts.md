@@ -291,3 +291,20 @@ These stay, although a test failed with their mutation:
 | `trickling_endpoint_stops_following.py`, `withdrawal_ends_status.py`, `retry_after_blocks_failover.py` | The script passed with the mutation, for an unknown reason, so it may check another mechanism |
 
 `backup_unreadable_directory.py` stays without a trial: root can read the directory of `TestBackupIgnoresAnUnreadableDirectory`.
+
+## After the redesign of objects, bucket loads, reads, keys and balancing
+
+No script found a regression of the product. The runs were 12 or 14 at a time, on 11 cores of a machine at a load of 100 to 380 (measured, one run each). Both scripts of `open.txt` still show their bug.
+
+| Commit | Passed | Failed | Cause |
+|---|---|---|---|
+| 49fe1d88 | 346 of 349 | `restored_meta_source_waits_a_minute.py` | Its setup: a lake now supplies a missing header file. The script also removes that batch of the lake now, and keeps its check |
+| | | `verify_memory.py`, `balances_batch_never_shrinks.py` | A timeout |
+| 1bca6ffb | 276 of 279 | `backup_run_breaks_readers.py` | Its setup, in 6 of 16 repetitions too: if the chain completes a segment during the first backup, no reader requests the short one |
+| | | `flapping_endpoint_beside_lagging.py` | A lag of 13 ledgers at the 90th percentile, where 4 are allowed. It had passed in the first run, and was being deleted |
+| | | `delayed_stores_rotate_leadership.py` | Five terms in 25 s. It then passed three of three runs, as did the build before the redesign. The logs of the failure were not kept, so its cause is not proven |
+
+The last five passed unchanged on d95c81a2, with only each other beside them. `balances` then took 51 s of its 140, and the lag was 1 ledger. So they depend on free cores.
+The 121 scripts of `clones/`, `meta/`, `mirrors/`, `storage/` and the repacked fixtures all passed on that commit too.
+
+`upgrade_matrix.py` found no violation in its 22 cases on 49fe1d88, with nodes of b07d963, 3b8b471, 3652da2 and ad0d03ff, and backups of the last three.
