@@ -47,6 +47,7 @@ All on one machine with a load average of 100 to 340, so they measure no speed.
 |---|---|
 | 160 simulated runs of the earlier kinds, seeds 1001 to 1008 | Passed |
 | 12 runs of `objects`, then 240 with the changes, seeds 1001 to 1280 | One hang, above; then passed |
+| 300 more of the earlier kinds, seeds 2001 to 2015, after the changes | Passed |
 | 6 runs of `relayed-digests.json` | Passed |
 | 15 drawn scenarios with real processes, then 8 of `contracts` with the corrected checker | One false violation, above; then passed |
 | Two runs with real processes: 516,000 transactions of protocols 19 to 30, objects of real size, six stores in three zones, 6 and 15 faults, 100 queries a second | Passed |
@@ -57,7 +58,7 @@ All on one machine with a load average of 100 to 340, so they measure no speed.
 Every existing test that these changes edited was read again, and none is weaker. One was deleted with the route that loaded a bucket for an object; `TestObjectIsEncodedAndCopiedWhileItsBucketLoads` has its other assertions.
 `TestPagesOfHoldersAdvanceOnASlowStore` now asks only for trust lines, which is what it covered before.
 
-The new end-to-end tests ran five times, and most other new tests two to six times under the race detector. One failed once: a reverse proxy of a test closed a request body that its transport still read.
+The new end-to-end tests ran five times, and most other new tests 25 times, and many of those two to six times under the race detector. One failed once: a reverse proxy of a test closed a request body that its transport still read.
 A separate program reproduced that in 3 of 20,000 requests, and the proxy now buffers the body. The tests of rotation under load permit no status 503, so they depend on a quorum within 3 s of real time.
 Two of them passed 24 times each on two overloaded cores.
 
