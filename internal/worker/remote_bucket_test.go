@@ -160,7 +160,9 @@ func TestNewChunkAsksTheStoreThatHasTheBucketAfterTheRankingChanges(t *testing.T
 			stores := slices.Clone(f.lease.worker.stores)
 			other := slices.IndexFunc(stores, func(store protocol.StoreInfo) bool { return store.Name != f.firstName })
 			stores[other].Groups = []protocol.GroupMembership{{Weight: 1}}
+			f.lease.worker.mutex.Lock()
 			f.lease.worker.stores = stores
+			f.lease.worker.mutex.Unlock()
 			f.bucket = &remoteBucket{}
 			f.requireAnswer(expected)
 		})
