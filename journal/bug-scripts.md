@@ -305,6 +305,6 @@ No script found a regression of the product. The runs were 12 or 14 at a time, o
 | | | `delayed_stores_rotate_leadership.py` | Five terms in 25 s. It then passed three of three runs, as did the build before the redesign. The logs of the failure were not kept, so its cause is not proven |
 
 The last five passed unchanged on d95c81a2, with only each other beside them. `balances` then took 51 s of its 140, and the lag was 1 ledger. So they depend on free cores.
-The 121 scripts of `clones/`, `meta/`, `mirrors/`, `storage/` and the repacked fixtures all passed on that commit too.
+So did the 222 other scripts that ran on that commit, in two groups. Most of `backups/`, `limits/`, `queries/` and `reports/` did not run on it.
 
 `upgrade_matrix.py` found no violation in its 22 cases on 49fe1d88, with nodes of b07d963, 3b8b471, 3652da2 and ad0d03ff, and backups of the last three.
