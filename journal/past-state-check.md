@@ -25,7 +25,7 @@
 | A truncated cursor, or that of another asset or holder, gave a wrong supply or token balance with status 200 | A cursor with a sum ends with a checksum of itself and its subject |
 | A token's `mint` or `clawback` whose holder is a muxed contract, a pool or a claimable balance counted for the administrator | It does not count |
 | An account's history lacked a token event with its muxed address as a topic, although its balance counted that | The index adds the account's topic key |
-| `holders` refused an asset with surrounding spaces, which `supply` took | Both trim it, as does every parameter `asset` |
+| `holders` refused an asset with surrounding spaces, which `supply` took | Both commands trim it. The API trimmed it too for a while, but its documented answer is a 400 that names the cause, and a test requires that |
 
 A wrong guess: a contract seemed able to hide another's balance, by removing an entry with a colliding member that it had created with another type of value.
 The removal of contract data never reaches a list, since such a change has no previous value. A test now holds that.

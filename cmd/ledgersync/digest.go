@@ -34,8 +34,8 @@ func newDigestCommand() *cobra.Command {
 history and meta up to a ledger if their digests of it are equal. Either may run an earlier version.
 
 Exit codes: 0 success, 1 the digests differ or the node has not reached the ledger, 2 usage.`,
-		Example: `  ledgersync digest --node http://old:8000
-  ledgersync digest --node http://new:8000 --expect "$(ledgersync digest --node http://old:8000)"`,
+		Example: `  old_digest=$(ledgersync digest --node http://old:8000)
+  ledgersync digest --node http://new:8000 --expect "$old_digest"`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runDigest(command, &flags) },
 	}

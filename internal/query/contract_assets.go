@@ -33,7 +33,6 @@ func (a assetOrToken) String() string {
 }
 
 func parseAssetOrToken(text string) (assetOrToken, error) {
-	text = strings.TrimSpace(text)
 	if token, err := movement.ParseContractAddress(text); err == nil {
 		return assetOrToken{token: token}, nil
 	}
