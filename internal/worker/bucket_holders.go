@@ -37,8 +37,8 @@ func (h *storeHistory) addList(stores []protocol.StoreInfo) [][]protocol.StoreIn
 	return others
 }
 
-// findEarlierHolder returns the address of a store that ranked first or second for the bucket before, and has loaded more of it than
-// the present first store, or nil. The ranking follows the condition of every store, and a load may take half a minute.
+// findEarlierHolder returns the address of a store that ranked first or second for the bucket before and has all of it, unless
+// the present first store has loaded as much, or nil. The ranking follows the condition of every store, and a load may take half a minute.
 func (b *remoteBucket) findEarlierHolder(l *lease) *string {
 	stores, _, _ := l.worker.getStores()
 	key := l.getHomeKey(b.id.Checkpoint)
@@ -70,13 +70,18 @@ func (b *remoteBucket) findEarlierHolder(l *lease) *string {
 }
 
 // fetchProgress returns how much of the bucket the store at each of addresses has loaded, or 0 if it does not answer.
+// An unfinished load counts only at addresses[0]: another store may have lost its rank because its disk blocks that load.
 func (b *remoteBucket) fetchProgress(l *lease, addresses []string) []int64 {
 	ctx, cancel := context.WithTimeout(l.ctx, holderProbeTimeout)
 	defer cancel()
 	loadedBytes := make([]int64, len(addresses))
 	var probes sync.WaitGroup
 	for index, address := range addresses {
-		probes.Go(func() { loadedBytes[index], _ = l.worker.storeClient.FetchBucketProgress(ctx, address, b.id.Hash) })
+		probes.Go(func() {
+			if index == 0 || l.worker.storeClient.ProbeBucket(ctx, address, b.id.Hash) == storeclient.BucketComplete {
+				loadedBytes[index], _ = l.worker.storeClient.FetchBucketProgress(ctx, address, b.id.Hash)
+			}
+		})
 	}
 	probes.Wait()
 	return loadedBytes

@@ -32,6 +32,8 @@ type lookupFixture struct {
 	firstName   string
 	failsMerges atomic.Bool
 	loadedBytes atomic.Int64 // at the first store
+	// partialBytes is the progress of the second store's load.
+	partialBytes atomic.Int64
 	// isUrgent is whether the last request to the second store was not in the background.
 	isUrgent atomic.Bool
 }
@@ -77,9 +79,14 @@ func writeAnswer(response http.ResponseWriter, records string, queueTime time.Du
 }
 
 func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.Request) {
-	if request.URL.Query().Get(storeclient.ScopeParameter) == string(storeclient.ScopeProgress) {
+	switch storeclient.BucketScope(request.URL.Query().Get(storeclient.ScopeParameter)) {
+	case storeclient.ScopeProgress:
 		_, _ = fmt.Fprint(response, f.loadedBytes.Load())
 		return
+	case storeclient.ScopeStatus:
+		_, _ = fmt.Fprint(response, storeclient.BucketComplete)
+		return
+	default:
 	}
 	if _, _ = io.Copy(io.Discard, request.Body); f.silentCount.Add(-1) >= 0 {
 		<-request.Context().Done()
@@ -93,6 +100,15 @@ func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.R
 }
 
 func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.Request) {
+	switch storeclient.BucketScope(request.URL.Query().Get(storeclient.ScopeParameter)) {
+	case storeclient.ScopeProgress:
+		_, _ = fmt.Fprint(response, f.partialBytes.Load())
+		return
+	case storeclient.ScopeStatus:
+		_, _ = fmt.Fprint(response, storeclient.BucketLoading)
+		return
+	default:
+	}
 	f.isUrgent.Store(!request.URL.Query().Has(storeclient.BackgroundParameter))
 	f.isLoading.Store(true)
 	for {
@@ -235,6 +251,25 @@ func TestFirstLookupStopsWaitingForALoadOnceTheFirstStoreIsListed(t *testing.T) 
 		}()
 		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
 		f.setFirstListed(true)
+		requireEqual(t, "store that answered", "first", <-answers)
+	})
+}
+
+// A store whose disk blocks during a load keeps its progress, and sends keep-alives for as long as that lasts.
+func TestFirstLookupDoesNotReturnToAnUnfinishedLoadAfterTheRankingChanges(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		f.bucket = &remoteBucket{}
+		f.setFirstListed(false)
+		answers := make(chan string, 1)
+		go func() {
+			answer, _ := f.bucket.query(f.lease, nil)
+			answers <- string(answer)
+		}()
+		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+		f.partialBytes.Store(1 << 20)
+		f.setFirstListed(true)
+		testutil.WaitUntil(t, "a store answers", func() bool { return len(answers) > 0 })
 		requireEqual(t, "store that answered", "first", <-answers)
 	})
 }
