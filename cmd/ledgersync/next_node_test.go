@@ -342,7 +342,10 @@ func (p *switchPoller) readStream(lastEventID *string) error {
 	}
 	defer response.Body.Close()
 	p.cancelStream.Store(&cancel)
-	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusServiceUnavailable {
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return nil // Its body is a problem document, which would decode as ledger 0.
+	}
+	if response.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(response.Body)
 		return fmt.Errorf("stream: status %d, %s", response.StatusCode, body)
 	}
