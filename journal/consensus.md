@@ -169,3 +169,16 @@ that one's new State was on its disk, so it saw no instance ID and drew another.
 
 The mistake was to treat a value of an uncommitted State as permanent. An ID now binds a member only once a coordinator has led the node, which happens after a quorum has written it.
 Deriving the ID from the sealed processes would have made the two draws equal, but not if a store restarts between them.
+
+## Cost of the consensus
+
+The fifth version (ad0d03f) and this one each ran `public` with its faults three times, alternately, by the `sim run` command of [One machine](../docs/performance.md#one-machine).
+The first row is of commit eea4e30, and the second of 536e974. Cells are the median and range of the seconds to synced. Every run whose digest was compared had the same one.
+
+| Cluster | ad0d03f | With one raft group |
+|---|---|---|
+| One store and one coordinator | 37.1 (35.5-48.2) | 34.7 (34.3-41.2) |
+| Six stores on one disk, and three coordinators | 47.7 (47.5-51.8) | 43.9 (42.1-45.8) |
+
+With one store the raft leader never changed. With six it changed once in two of the three runs, and the voters changed up to three times.
+That disk sometimes took over 2.5 s for a sync, after which a voter passes its vote to another store.

@@ -45,3 +45,20 @@ The [manual](../docs/performance.md#cost-of-the-correctness-fixes) has those of 
 | p99 of 10 ledgers, ms | 8.8 (7.9-8.9) | 9.9 (8.9-29.9) |
 | p99 of a past balance, ms | 6.3 (6.1-8.3) | 8.3 (7.9-**21.3**) |
 | Cores of the store under that load | 7.1 (6.8-7.3) | 7.5 (7.5-8.7) |
+
+## Cost of the correctness fixes
+
+Commit 210aac5 and the fourth version (3652da2) each ran three times, alternately, on disk and with the scenarios' own seeds. The commands are those of the manual's page on performance. Cells are the median and range.
+
+| Figure | 3652da2 | 210aac5 |
+|---|---|---|
+| `sim run` of `public` with its faults, seconds to synced | 31.6 (30.8-40.8) | 32.0 (30.6-32.6) |
+| `sync` of `public` from a directory, seconds | 31.3 (29.7-36.2) | 31.3 (30.1-34.0) |
+| Clone of `public`, seconds | 21.5 (21.1-21.6) | 22.0 (13.9-23.3) |
+| Its first backup, seconds | 10.6 (8.2-11.7) | 11.0 (10.8-11.9) |
+| Its restore, seconds | 19.2 (16.8-21.2) | 16.1 (12.3-21.8) |
+| Warm queries on `standard`: p99 of `getTransaction`, ms | 7.1 (7.1-7.2) | 7.4 (7.4-7.5) |
+| p99 of 200 transactions, ms | 16.4 (16.3-17.3) | 17.2 (17.1-17.8) |
+| p99 of 10 ledgers, ms | 8.0 (7.9-8.0) | 8.1 (7.8-9.2) |
+| p99 of a past balance, ms | 6.9 (5.8-6.9) | 7.0 (6.7-7.0) |
+| Cores of the store under that load | 6.9 (6.8-7.1) | 7.0 (7.0-7.1) |

@@ -83,3 +83,54 @@ These are too few runs for a ratio: the versions were not alternated three times
 
 Three questions needed separate machines again: whether the changes to large objects and first loads reach 0.65 times the release's time when the versions alternate three times;
 what the slowest queries wait for when stores have their own cores and links; and what the closer of a sharded chain waits for with 20M accounts.
+
+The layout was the same, with seeds 90311 (public) and 90412 (mainnet), and `sim check` on a machine of its own. The mainnet mirrors had four cores instead of eight, which was a mistake: the host took two of them at times.
+Every figure is measured. The machines differ from those above, so only runs of this set compare with each other. The closer could not be profiled, since the generator has no admin port; it took 56 minutes with the old code.
+
+| | Public, 1c3866d4 | Public, ad0d03ff | Mainnet, 1c3866d4 |
+|---|---|---|---|
+| Seconds to synced | 89.2; **64.4**; 70.2 | 101.0; 98.2; 119.8 | 98.5 |
+| Limit: workers | 63; 55; 57 | 65; 66; 71 | 72 |
+| Limit: stores | 55; 43; 51 | 72; 68; 84 | 67 |
+| Time over the limit | 1.42; 1.17; 1.23 | 1.41; 1.44; 1.43 | 1.37 |
+| Half of the workers had closed a ledger | 37.5; 14.0; 18.5 | 28.5; 22.5; 24.5 | 18.5 |
+| Tail, from 90% of the workers to synced | 4.7; 3.4; 2.2 | 4.5; 2.7; 4.3 | 5.5 |
+| Workers up to the 90%: computing | 53; 69; 64% | 46; 47; 41% | 53% |
+| Overhead and stolen | 20; 19; 19% | 20; 20; 19% | 22% |
+| Waiting for a snapshot | 20; 5; 9% | Not reported | 9% |
+| Waiting for input, lookups and uploads | 1; 1; 2% | Not reported | 9% |
+| Without work | 5; 6; 6% | 33; 32; 40%, with the two rows above | 7% |
+| Data queries: median, ms | 26; 34; 55 | 65; 75; 64 | 38 |
+| Slowest 1%, ms | 323; 381; 376 | 684; 368; 489 | 370 |
+
+The median is 0.69 times the release's, against a goal of 0.65, and 1.23 times its limit. The tail of 30 s is gone. What remains above the limit is the start, and it varies with the slowest mirror machine:
+a start needs about 3 GB from each of the eight, and no mirror can stand in for another on the same machine. A layout with each mirror's files on other machines would be fairer, and needs twice the disks.
+
+### Every run of this set
+
+| Chain | Code | Seconds | Note |
+|---|---|---|---|
+| Public | ee3050f5 | 103.1; 84.9 | [Large objects](large-objects.md), the upload credit and [the load queue](first-loads.md). The first had cold mirror disks. Queries: slowest 1% 198 and 278 ms |
+| Public | ad0d03ff | 104.5 | |
+| Public | 24f4e9d8 | Unfinished at 99 | 24 pieces in flight for each load, and each was hedged: [a mirror machine collapsed](overloaded-mirrors.md) |
+| Public | 594b8d7f | 73.5 | The same defect, with calm mirror machines |
+| Public | 1bca6ffb | 94.9 | The first of the fixes |
+| Public | 1afeaba5, alternating with ad0d03ff | 76.6; 85.6 against 109.0; 96.6 | Hedges back off, and starts skip dormant offers |
+| Mainnet | 24f4e9d8 | Stitched at 103 | One lake without faults. The live network had run out of memory, so there were no queries |
+| Mainnet | 594b8d7f; 1bca6ffb | Unfinished at 133; 128 | The collapse again. The live network was misconfigured in both |
+| Mainnet | 1afeaba5 | 108.5 | A tail of 20 s: a store's disk blocked, and late splits loaded its buckets elsewhere |
+| Mainnet | 1c3866d4 | 134.6 | The leader and a store were killed at 45 s. Half of the workers started only after 51 s, before which nothing had been killed but workers. The reply check was stopped at 96% |
+| Mainnet | a8ba247e | 97.1 | The same kills. A new leader led 0.1 s later. The reply check found no violation. The slowest 1% were 247 ms in that second, and 4.8 s when the store returned, which was not examined |
+
+All finished public runs have the digest `b000eb84`, the release's included, and the finished mainnet runs `60cd9d40`. The release did not run this mainnet chain.
+
+### Wrong guesses of this set
+
+- **That the waiting segments waited for the large object.** By the code, each worker had one segment in the slow store's queue for credit.
+- **That more pieces in flight give a store's load its share of a mirror.** With hedging they overloaded it. The collapse showed in three of five runs with that code or its first fix, so one good run proves little.
+- **That the live network fits beside a mirror.** It needs about 15 GB for 120M transactions. With `--bucket-directory`, half of that is in files.
+
+### Before the run on 512 workers
+
+Give the mirror machines eight cores, and replace those that lose much time to their host before the chain is generated. Give the live network a machine of its own, with `--bucket-directory`.
+Its `--data` needs the manifest, the archive's root state file and the lake's `.config.json`. Allow the reply check at least 150 s after the sync. [The model's entry](model.md) has the prediction and the disks' needs.
