@@ -119,7 +119,7 @@ a start needs about 3 GB from each of the eight, and no mirror can stand in for 
 | Mainnet | 24f4e9d8 | Stitched at 103 | One lake without faults. The live network had run out of memory, so there were no queries |
 | Mainnet | 594b8d7f; 1bca6ffb | Unfinished at 133; 128 | The collapse again. The live network was misconfigured in both |
 | Mainnet | 1afeaba5 | 108.5 | A tail of 20 s: a store's disk blocked, and late splits loaded its buckets elsewhere |
-| Mainnet | 1c3866d4 | 134.6 | The leader and a store were killed at 45 s. Half of the workers started only after 51 s, before which nothing had been killed but workers. The reply check was stopped at 96% |
+| Mainnet | 1c3866d4 | 134.6 | The leader and a store were killed at 45 s. The start was slow before that: workers waited for snapshots for two thirds of the time from 10 to 40 s. The reply check was stopped at 96% |
 | Mainnet | a8ba247e | 97.1 | The same kills. A new leader led 0.1 s later. The reply check found no violation. The slowest 1% were 247 ms in that second, and 4.8 s when the store returned, which was not examined |
 
 All finished public runs have the digest `b000eb84`, the release's included, and the finished mainnet runs `60cd9d40`. The release did not run this mainnet chain.
@@ -127,7 +127,7 @@ All finished public runs have the digest `b000eb84`, the release's included, and
 ### Wrong guesses of this set
 
 - **That the waiting segments waited for the large object.** By the code, each worker had one segment in the slow store's queue for credit.
-- **That more pieces in flight give a store's load its share of a mirror.** With hedging they overloaded it. The collapse showed in three of five runs with that code or its first fix, so one good run proves little.
+- **That more pieces in flight give a store's load its share of a mirror.** With hedging they overloaded it. The collapse showed in three of six runs with that code or its first fix, so one good run proves little.
 - **That the live network fits beside a mirror.** It needs about 15 GB for 120M transactions. With `--bucket-directory`, half of that is in files.
 
 ### Before the run on 512 workers
