@@ -134,3 +134,8 @@ All finished public runs have the digest `b000eb84`, the release's included, and
 
 Give the mirror machines eight cores, and replace those that lose much time to their host before the chain is generated. Give the live network a machine of its own, with `--bucket-directory`.
 Its `--data` needs the manifest, the archive's root state file and the lake's `.config.json`. Allow the reply check at least 150 s after the sync. [The model's entry](model.md) has the prediction and the disks' needs.
+
+## The run on 512 workers
+
+The question, written before the machines were started: do 512 workers, 48 stores in three zones and a page cache of half the bucket cache keep the time of a sync flat at 2.5 times the transactions,
+and what does the loss of a zone halfway add? One machine cannot hold that chain, and 175 workers have 2.9 times fewer connections and chunks. [The model's prediction](model.md) is 84 and 111 s.
