@@ -29,3 +29,9 @@ the only store of a node reports the blockage but keeps waiting.
 
 Measured once, with three stores and 300 ms closes: with every sync of one store delayed by 14 s (`strace -e inject`), the watermark stood still for
 2.4 s and status named the directory and the call. Pausing the same store cost 2.8 s.
+
+## Errors that do not count, and a worker's cache
+
+A read that fails for lack of descriptors or memory says nothing about the disk, so it never leads to a quarantine.
+
+A worker does not sync its bucket cache. A bucket is verified when it is opened. Later damage is reported when a lookup or a merge meets it, unless the lookup can answer from the intact records.

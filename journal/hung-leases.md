@@ -46,3 +46,7 @@ Seconds until the halt settled in `TestMirrorScenarios/no_good_*_beside_a_failin
 | Before, from [fault-campaign.md](fault-campaign.md), for all cases together | 26 to 29 | 26 to 29 | 26 to 29 |
 | With the cancellations, and starts kept unusable after a chunk's failure | 12.7 to 12.9 | 12.5 | 22.9 |
 | Also after a walk's failure | 12.7 to 12.8 | 12.6 | 12.6 to 12.7 |
+
+## The thresholds of a copy
+
+A lease is copied when it makes no progress for 6 s, or when its next segment has taken 18 s and four times the estimate. The lease that is further ahead stays, and further copies back off.

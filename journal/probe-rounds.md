@@ -89,3 +89,11 @@ One round fails a given worker beside a success with a probability of up to 1/4,
 Repeating only the failed read changes nothing, since a worse mirror restores the 1/4. So the two rounds after the first repeat every probe six times, and count only if the suspect fails all and another
 worker none: at most once in 4,096 rounds each (computed). Other rounds no longer count beyond the first, which replaced the rule about overlapping rounds.
 A named worker costs twelve reads of one part by two others every 30 s. `TestMirrorThatFailsAtRandomGetsNoWorkerNamed` fails with one read.
+
+## The sizes of a round
+
+A worker that cannot fetch a file probes it together with two others, or with eight others before a halt. Workers that leave meanwhile are replaced. Status reports the file, a halt or a bad snapshot only if none gets it.
+
+A worker that fails beside a success is tested twice more, with six reads each. It is named if it fails all of them while another worker fails none. Its backoff grows to 30 s.
+
+During a halt, three workers at a time probe the file that the watermark waits for, in rotation, every 5 s. The other failed files are tried in turn, four a second.

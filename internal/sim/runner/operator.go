@@ -67,7 +67,7 @@ func (i *injector) endOutages(status *protocol.Status, now time.Time) {
 	}
 }
 
-// isColdStartAllowed reports whether docs/guarantees.md lets the present outages cause
+// isColdStartAllowed reports whether docs/availability.md lets the present outages cause
 // a cold start: they include a restart, and leave no majority of the voters.
 func (i *injector) isColdStartAllowed() bool {
 	for _, outage := range i.outages {
