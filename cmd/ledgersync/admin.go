@@ -12,10 +12,11 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-func init() {
-	rootCommands = append(rootCommands, func() *cobra.Command {
-		return newParentCommand("mirror", "Add or remove a mirror of a running cluster", []func() *cobra.Command{newMirrorAddCommand, newMirrorRemoveCommand})
-	})
+func newMirrorCommand() *cobra.Command {
+	return newParentCommand("mirror", "Add or remove a mirror of a running cluster",
+		newMirrorAddCommand(),
+		newMirrorRemoveCommand(),
+	)
 }
 
 // adminTimeout bounds the wait for a leading coordinator.

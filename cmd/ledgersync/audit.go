@@ -15,8 +15,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-func init() { rootCommands = append(rootCommands, newAuditCommand) }
-
 func newAuditCommand() *cobra.Command {
 	var node nodeFlags
 	var skipVerification bool

@@ -17,8 +17,6 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-func init() { rootCommands = append(rootCommands, newBackupCommand) }
-
 const maxBackupConcurrency = 1024
 
 func newBackupCommand() *cobra.Command {

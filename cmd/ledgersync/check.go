@@ -12,8 +12,6 @@ import (
 	"ledgersync/internal/command/statustext"
 )
 
-func init() { rootCommands = append(rootCommands, newCheckCommand) }
-
 func newCheckCommand() *cobra.Command {
 	var node config.Node
 	var directory string

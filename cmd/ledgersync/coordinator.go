@@ -18,8 +18,6 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-func init() { rootCommands = append(rootCommands, newCoordinatorCommand) }
-
 type coordinatorOptions struct {
 	roleOptions
 	node                   config.Node

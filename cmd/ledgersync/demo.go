@@ -13,8 +13,6 @@ import (
 	"ledgersync/internal/wire/nodeclient"
 )
 
-func init() { rootCommands = append(rootCommands, newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	var keepDirectory string
 	command := &cobra.Command{

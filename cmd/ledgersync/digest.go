@@ -16,8 +16,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-func init() { rootCommands = append(rootCommands, newDigestCommand) }
-
 type digestFlags struct {
 	node         nodeFlags
 	ledger       uint32

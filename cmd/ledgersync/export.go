@@ -15,8 +15,6 @@ import (
 	"ledgersync/internal/stellar/sep54"
 )
 
-func init() { rootCommands = append(rootCommands, newExportCommand) }
-
 const maxExportConcurrency = 256
 
 // Values of --format.

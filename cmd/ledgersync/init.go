@@ -11,8 +11,6 @@ import (
 	"ledgersync/internal/command/config"
 )
 
-func init() { rootCommands = append(rootCommands, newInitCommand) }
-
 func newInitCommand() *cobra.Command {
 	var directory string
 	var addresses []string

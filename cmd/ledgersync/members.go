@@ -13,10 +13,10 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-func init() {
-	rootCommands = append(rootCommands, func() *cobra.Command {
-		return newParentCommand("member", "Remove a lost store or coordinator from a cluster", []func() *cobra.Command{newMemberRemoveCommand})
-	})
+func newMemberCommand() *cobra.Command {
+	return newParentCommand("member", "Remove a lost store or coordinator from a cluster",
+		newMemberRemoveCommand(),
+	)
 }
 
 // removalTimeout bounds the removal of lost members, which includes a cold start.

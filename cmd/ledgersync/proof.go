@@ -14,10 +14,11 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-func init() {
-	rootCommands = append(rootCommands, func() *cobra.Command {
-		return newParentCommand("proof", "Create and check portable evidence for one transaction", []func() *cobra.Command{newProofCreateCommand, newProofVerifyCommand})
-	})
+func newProofCommand() *cobra.Command {
+	return newParentCommand("proof", "Create and check portable evidence for one transaction",
+		newProofCreateCommand(),
+		newProofVerifyCommand(),
+	)
 }
 
 func newProofCreateCommand() *cobra.Command {

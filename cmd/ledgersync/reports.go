@@ -19,10 +19,6 @@ import (
 	"ledgersync/internal/wire/nodeclient"
 )
 
-func init() {
-	rootCommands = append(rootCommands, newStatementCommand, newBalancesCommand, newHoldersCommand, newLedgerCommand)
-}
-
 // reportFlags is the flags of a command that writes a node's answer to a file.
 type reportFlags struct {
 	node       nodeFlags

@@ -15,14 +15,37 @@ import (
 	"ledgersync/internal/engine"
 )
 
-// Each command's file appends its constructor to one of these in its init function.
-var (
-	rootCommands []func() *cobra.Command
-	simCommands  []func() *cobra.Command
-)
-
 func newRootCommand() *cobra.Command {
-	root := newParentCommand("ledgersync", "Sync a full-history Stellar node from history archives in parallel", rootCommands)
+	root := newParentCommand("ledgersync", "Sync a full-history Stellar node from history archives in parallel",
+		newAuditCommand(),
+		newBackupCommand(),
+		newBalancesCommand(),
+		newCheckCommand(),
+		newCoordinatorCommand(),
+		newDemoCommand(),
+		newDigestCommand(),
+		newExportCommand(),
+		newHoldersCommand(),
+		newInitCommand(),
+		newLedgerCommand(),
+		newMemberCommand(),
+		newMirrorCommand(),
+		newProofCommand(),
+		newScanCommand(),
+		newSecretCommand(),
+		newSettingsCommand(),
+		newSimCommand(),
+		newStateCommand(),
+		newStatementCommand(),
+		newStatusCommand(),
+		newStoreCommand(),
+		newSupplyCommand(),
+		newSyncCommand(),
+		newUpgradeCommand(),
+		newVerifyCommand(),
+		newVersionCommand(),
+		newWorkerCommand(),
+	)
 	root.Long = `ledgersync replays ranges of Stellar history in parallel, proves them against
 trusted hashes, stitches them into one node and serves queries.
 
@@ -33,7 +56,6 @@ an unsupported or diverged ledger), 4 a change to the node is not durable yet.`
 	root.SilenceErrors = true
 	root.SilenceUsage = true
 	root.SetFlagErrorFunc(explainRemovedFlag)
-	root.AddCommand(newParentCommand("sim", "Generate chains, serve faulty mirrors and run fault scenarios", simCommands))
 
 	flags := root.PersistentFlags()
 	flags.String("log-format", getEnvironmentValue("LEDGERSYNC_LOG_FORMAT", "text"), "log `format`: text or json")
@@ -43,6 +65,22 @@ an unsupported or diverged ledger), 4 a change to the node is not durable yet.`
 	}
 	prepareFlags(root)
 	return root
+}
+
+func newSimCommand() *cobra.Command {
+	return newParentCommand("sim", "Generate chains, serve faulty mirrors and run fault scenarios",
+		newSimBenchCommand(),
+		newSimCampaignCommand(),
+		newSimCheckCommand(),
+		newSimGenerateCommand(),
+		newSimLakeCommand(),
+		newSimMirrorCommand(),
+		newSimModelCommand(),
+		newSimNetworkCommand(),
+		newSimReplayCommand(),
+		newSimRunCommand(),
+		newSimWorkerCommand(),
+	)
 }
 
 // explainRemovedFlag replaces the error for a flag of an earlier release by one that names the upgrade step.
@@ -79,7 +117,7 @@ func prepareFlags(command *cobra.Command) {
 
 // newParentCommand returns a command that only groups others. An unknown
 // subcommand is a usage error.
-func newParentCommand(name, summary string, constructors []func() *cobra.Command) *cobra.Command {
+func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
 	parent := &cobra.Command{
 		Use:                        name,
 		Short:                      summary,
@@ -95,9 +133,7 @@ func newParentCommand(name, summary string, constructors []func() *cobra.Command
 		},
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	for _, newCommand := range constructors {
-		parent.AddCommand(newCommand())
-	}
+	parent.AddCommand(children...)
 	return parent
 }
 

@@ -16,8 +16,6 @@ import (
 	"ledgersync/internal/stellar/archive"
 )
 
-func init() { rootCommands = append(rootCommands, newScanCommand) }
-
 const maxScanConcurrency = 4096
 
 type scanOptions struct {

@@ -9,10 +9,8 @@ import (
 	"ledgersync/internal/command/config"
 )
 
-func init() { rootCommands = append(rootCommands, newSecretCommand) }
-
 func newSecretCommand() *cobra.Command {
-	command := newParentCommand("secret", "Rotate the cluster secret, and derive the workers' secret from it", nil)
+	command := newParentCommand("secret", "Rotate the cluster secret, and derive the workers' secret from it")
 	command.Long = `These commands edit the cluster secret file, and write worker-secret beside it. They contact no process.
 Two processes connect if their files share a secret, so a rotation is 'add', a restart of each process
 in turn, 'retire', and a restart of each store and coordinator in turn.`

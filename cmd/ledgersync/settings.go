@@ -19,11 +19,11 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-func init() {
-	rootCommands = append(rootCommands, func() *cobra.Command {
-		subcommands := []func() *cobra.Command{newSettingsApplyCommand, newSettingsSetCommand}
-		return newParentCommand("settings", "Change the settings of a running cluster", subcommands)
-	})
+func newSettingsCommand() *cobra.Command {
+	return newParentCommand("settings", "Change the settings of a running cluster",
+		newSettingsApplyCommand(),
+		newSettingsSetCommand(),
+	)
 }
 
 const (

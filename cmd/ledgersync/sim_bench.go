@@ -21,8 +21,6 @@ import (
 // maxBenchmarkRequests bounds the memory of the schedule and of the replies' claims.
 const maxBenchmarkRequests = 5_000_000
 
-func init() { simCommands = append(simCommands, newSimBenchCommand) }
-
 func newSimBenchCommand() *cobra.Command {
 	var options checker.BenchmarkOptions
 	var chainDirectory, mixName, reportPath string

@@ -11,8 +11,6 @@ import (
 	"ledgersync/internal/sim/campaign"
 )
 
-func init() { simCommands = append(simCommands, newSimCampaignCommand) }
-
 func newSimCampaignCommand() *cobra.Command {
 	var options campaign.Options
 	var seeds string

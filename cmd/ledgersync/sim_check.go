@@ -15,8 +15,6 @@ import (
 	"ledgersync/internal/wire/nodeclient"
 )
 
-func init() { simCommands = append(simCommands, newSimCheckCommand) }
-
 func newSimCheckCommand() *cobra.Command {
 	var options runner.ObserveOptions
 	var reportPath string

@@ -15,8 +15,6 @@ import (
 	"ledgersync/internal/sim/scenario"
 )
 
-func init() { simCommands = append(simCommands, newSimGenerateCommand) }
-
 type simGenerateOptions struct {
 	scenarioPath, outputDirectory, listenAddress string
 	shard                                        generator.Shard

@@ -14,8 +14,6 @@ import (
 	"ledgersync/internal/stellar/sep54"
 )
 
-func init() { simCommands = append(simCommands, newSimLakeCommand) }
-
 func newSimLakeCommand() *cobra.Command {
 	var dataDirectory, outputDirectory string
 	var ledgersPerBatch int

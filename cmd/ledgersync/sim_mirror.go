@@ -24,8 +24,6 @@ import (
 	"ledgersync/internal/stellar/archive"
 )
 
-func init() { simCommands = append(simCommands, newSimMirrorCommand) }
-
 // The default GOMAXPROCS is low, because mirrors share the CPU with the measured
 // system. Waking idle threads triples the cost of a request on 32 cores
 // (journal/mirror-simulation.md).

@@ -18,8 +18,6 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-func init() { simCommands = append(simCommands, newSimModelCommand) }
-
 func newSimModelCommand() *cobra.Command {
 	var preset, scenarioPath string
 	var deadline time.Duration

@@ -12,8 +12,6 @@ import (
 	"ledgersync/internal/sim/scenario"
 )
 
-func init() { simCommands = append(simCommands, newSimNetworkCommand) }
-
 type simNetworkOptions struct {
 	network.Options
 	scenarioPath, listenAddress string

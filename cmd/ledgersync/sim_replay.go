@@ -18,8 +18,6 @@ import (
 	"ledgersync/internal/stellar/bucketlist"
 )
 
-func init() { simCommands = append(simCommands, newSimReplayCommand) }
-
 func newSimReplayCommand() *cobra.Command {
 	var options recording.ReplayOptions
 	var isJSON bool

@@ -14,8 +14,6 @@ import (
 	"ledgersync/internal/sim/scenario"
 )
 
-func init() { simCommands = append(simCommands, newSimRunCommand) }
-
 // maxCleanRunLedgers is the longest chain that is synced a second time by default.
 const maxCleanRunLedgers = 100_000
 

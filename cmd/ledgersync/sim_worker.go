@@ -6,8 +6,6 @@ import (
 	"ledgersync/internal/sim/runner"
 )
 
-func init() { simCommands = append(simCommands, newSimWorkerCommand) }
-
 func newSimWorkerCommand() *cobra.Command {
 	var options workerOptions
 	var emulation runner.Emulation

@@ -14,8 +14,6 @@ import (
 	"ledgersync/internal/wire/nodeclient"
 )
 
-func init() { rootCommands = append(rootCommands, newStateCommand, newSupplyCommand) }
-
 // writeStateFunc writes the state of subject, the argument of a command.
 type writeStateFunc func(ctx context.Context, client *nodeclient.Client, subject string, parameters url.Values, output io.Writer) error
 
@@ -38,23 +36,21 @@ func setStateReport(command *cobra.Command, check func(string) error, write writ
 }
 
 func newStateCommand() *cobra.Command {
-	newAccountCommand := func(name, summary string, write writeStateFunc) func() *cobra.Command {
-		return func() *cobra.Command {
-			return setStateReport(&cobra.Command{
-				Use: name + " ACCOUNT --node URL", Short: summary,
-				Example: "  ledgersync state " + name + " GABC... --at 2024-12-31 --node http://127.0.0.1:8000",
-			}, report.CheckClassicAccount, write)
-		}
+	newAccountCommand := func(name, summary string, write writeStateFunc) *cobra.Command {
+		return setStateReport(&cobra.Command{
+			Use: name + " ACCOUNT --node URL", Short: summary,
+			Example: "  ledgersync state " + name + " GABC... --at 2024-12-31 --node http://127.0.0.1:8000",
+		}, report.CheckClassicAccount, write)
 	}
 	return newParentCommand("state", "Write signers, offers, data entries, claimable balances or any entry at one ledger as CSV",
-		[]func() *cobra.Command{
-			newAccountCommand("signers", "Write an account's signers and thresholds", report.WriteSigners),
-			newAccountCommand("offers", "Write an account's open offers", report.Offers.Write),
-			newAccountCommand("data", "Write an account's data entries", report.DataEntries.Write),
-			newAccountCommand("claimable-balances", "Write the claimable balances that name an account as a claimant",
-				report.ClaimableBalances.Write),
-			newClaimableBalanceCommand, newEntriesCommand,
-		})
+		newAccountCommand("signers", "Write an account's signers and thresholds", report.WriteSigners),
+		newAccountCommand("offers", "Write an account's open offers", report.Offers.Write),
+		newAccountCommand("data", "Write an account's data entries", report.DataEntries.Write),
+		newAccountCommand("claimable-balances", "Write the claimable balances that name an account as a claimant",
+			report.ClaimableBalances.Write),
+		newClaimableBalanceCommand(),
+		newEntriesCommand(),
+	)
 }
 
 func newClaimableBalanceCommand() *cobra.Command {

@@ -16,8 +16,6 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-func init() { rootCommands = append(rootCommands, newStatusCommand) }
-
 // statusRetryTimeout outlasts a coordinator failover.
 const statusRetryTimeout = 16 * protocol.HeartbeatInterval
 

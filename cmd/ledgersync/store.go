@@ -24,8 +24,6 @@ import (
 	"ledgersync/internal/store/reader"
 )
 
-func init() { rootCommands = append(rootCommands, newStoreCommand) }
-
 type storeOptions struct {
 	roleOptions
 	query                           config.Query

@@ -14,8 +14,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-func init() { rootCommands = append(rootCommands, newSyncCommand) }
-
 func newSyncCommand() *cobra.Command {
 	var options localsync.Options
 	var workerMemoryMB uint32

@@ -15,8 +15,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-func init() { rootCommands = append(rootCommands, newUpgradeCommand) }
-
 var errNoMembers = newUsageError("--data has no record of a cluster's members; give the directory of one of its stores")
 
 func newUpgradeCommand() *cobra.Command {

@@ -18,8 +18,6 @@ import (
 	"ledgersync/internal/wire/nodeclient"
 )
 
-func init() { rootCommands = append(rootCommands, newVerifyCommand) }
-
 type verifyOptions struct {
 	verify.Options
 	node              nodeFlags

@@ -11,8 +11,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-func init() { rootCommands = append(rootCommands, newVersionCommand) }
-
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "version",

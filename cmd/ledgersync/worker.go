@@ -24,8 +24,6 @@ import (
 // switch between them empties a core's cache. See journal/transaction-cost.md.
 const workerTimeSlice = 20 * time.Millisecond
 
-func init() { rootCommands = append(rootCommands, newWorkerCommand) }
-
 type workerOptions struct {
 	roleOptions
 	name, bucketDirectory   string
