@@ -227,7 +227,7 @@ func (l *leader) updateFoundSegments(now time.Time) (isWaiting bool) {
 func (l *leader) awaitsFirstInventory() bool {
 	isRestoring := l.isNewNode || l.prefix.clones.NeedsDigests()
 	for name, store := range l.stores.members {
-		if store.Condition == inventory.Unknown && (isRestoring || l.stores.sessions[name].canSendInventory() && !store.isDiskBlocked) {
+		if store.Condition == inventory.Unknown && (isRestoring || l.stores.sessions[name].canSendInventory() && !store.disk.HasBlockedWrite) {
 			return true
 		}
 	}
@@ -339,17 +339,17 @@ func (s *storeSet) applyCloneFields(store string, report *protocol.StoreReport) 
 	if report.InventoryComplete { // The store may have lost segments, and the next step counts again.
 		s.prefix.replicatedLedger = 0
 	}
-	if report.RunningDigest != nil {
-		s.prefix.clones.AddFoundDigest(report.RunningDigest.Digest)
+	if report.Reads.RunningDigest != nil {
+		s.prefix.clones.AddFoundDigest(report.Reads.RunningDigest.Digest)
 	}
-	s.applyRunningDigest(store, report.RunningDigest)
-	s.applyRowChecks(time.Now(), report.CheckedRows)
+	s.applyRunningDigest(store, report.Reads.RunningDigest)
+	s.applyRowChecks(time.Now(), report.Reads.CheckedRows)
 }
 
-// sendCommand lets change add to the next command of the named store, if that is connected.
-func (s *storeSet) sendCommand(name string, change func(*protocol.StoreCommand)) {
+// requestReads lets change add to the reads in the next command of the named store, if that is connected.
+func (s *storeSet) requestReads(name string, change func(*protocol.ReadRequests)) {
 	if session := s.sessions[name]; session != nil {
-		change(&session.pending)
+		change(&session.pending.Reads)
 		session.wake.Notify()
 	}
 }

@@ -108,8 +108,8 @@ func (s *storeSet) requestRowChecks(now time.Time) {
 			check.requestTime = now
 			for name, store := range s.members {
 				if store.Condition == inventory.Connected && p.table.HasCopy(store.Store, check.receipt.Range) {
-					s.sendCommand(name, func(command *protocol.StoreCommand) {
-						command.CheckRows = append(command.CheckRows, check.receipt.Range)
+					s.requestReads(name, func(reads *protocol.ReadRequests) {
+						reads.CheckRows = append(reads.CheckRows, check.receipt.Range)
 					})
 				}
 			}

@@ -78,7 +78,7 @@ func (l *leader) checkDigestIsReachable() error {
 func (s *storeSet) requestRunningDigest(ledger chain.Sequence) (isSent bool) {
 	for name, store := range s.members {
 		if store.Condition == inventory.Connected {
-			s.sendCommand(name, func(command *protocol.StoreCommand) { command.ReadDigest, isSent = ledger, true })
+			s.requestReads(name, func(reads *protocol.ReadRequests) { reads.RunningDigest, isSent = ledger, true })
 		}
 	}
 	return isSent

@@ -153,14 +153,14 @@ func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreRe
 		var report protocol.StoreReport
 		s.update(func() {
 			report, s.pending = s.pending, protocol.StoreReport{}
-			report.DigestCount, report.DiskFull, report.HasWriteFailure = len(s.digests), s.isDiskFull, s.hasWriteFailure
+			report.DigestCount, report.Disk.IsFull, report.Disk.HasWriteFailure = len(s.digests), s.isDiskFull, s.hasWriteFailure
 			report.DigestChecksum = chain.ComputeDigestChecksum(s.digests)
-			report.Peers, report.HasRecordFailure = s.peers, s.hasRecordFailure
+			report.Peers, report.Disk.HasRecordFailure = s.peers, s.hasRecordFailure
 			report.InventoryComplete = report.InventoryComplete && !s.isInventoryStuck
 			if s.hasRecordFailure {
 				report.Problems = []protocol.Problem{{Party: protocol.PartyLocalDisk, Message: s.hello.Name + " cannot write its record"}}
 			}
-			report.HasInitializationFailure = s.hasInitializationFailure
+			report.Disk.HasInitializationFailure = s.hasInitializationFailure
 		})
 		err = send(&report)
 	}
@@ -173,57 +173,58 @@ func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreComma
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if command.Inventory != nil {
+	if command.Requests.Inventory != nil {
 		s.pending.Changes, s.pending.InventoryComplete = nil, true
 		for _, receipt := range s.receipts {
 			id := receipt.GetSegmentID()
-			if s.marks[id] && testSegmentSize.IsFull(id.Range) && id.Range.Last < command.Inventory.ReceiptsFrom {
+			if s.marks[id] && testSegmentSize.IsFull(id.Range) && id.Range.Last < command.Requests.Inventory.ReceiptsFrom {
 				s.pending.Held = append(s.pending.Held, protocol.HeldRun{First: id.Range.First, Digests: []uint64{id.Digest}})
 			} else {
 				s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Receipt: receipt, IsMarked: s.marks[id]})
 			}
 		}
-		s.pending.Digests = s.digests[min(command.Inventory.DigestsFrom, len(s.digests)):]
+		s.pending.Digests = s.digests[min(command.Requests.Inventory.DigestsFrom, len(s.digests)):]
 	}
 	s.applySegmentChecks(command)
-	if command.Prepare > 0 && !s.ignoresPrepare {
-		s.pending.Prepared = command.Prepare
+	if command.Requests.Prepare > 0 && !s.ignoresPrepare {
+		s.pending.Prepared = command.Requests.Prepare
 	}
-	for _, request := range command.Copy {
+	for _, request := range command.Requests.Copies.Start {
 		if s.copyFailure != "" {
 			s.pending.Copied = append(s.pending.Copied, protocol.CopyResult{Range: request.Range, Failure: s.copyFailure})
 		} else if !s.ignoresCopies {
 			s.addReceipts(newReceipt(request.Range.First, request.Range.Last))
 		}
 	}
-	for _, ledgers := range slices.Concat(command.Delete, command.SetAside, command.Foreign) {
+	removals := command.Requests.Removals
+	for _, ledgers := range slices.Concat(removals.Delete, removals.SetAside, removals.Foreign) {
 		delete(s.receipts, ledgers)
 		s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Removed: ledgers})
 	}
-	s.isDrained = command.Drained
+	s.isDrained = command.State.Drained
 	return nil
 }
 
 // applySegmentChecks requires the mutex.
 func (s *fakeStore) applySegmentChecks(command *protocol.StoreCommand) {
-	if len(command.Digests) > 0 {
-		s.digests = slices.Concat(s.digests[:command.DigestStart], command.Digests)
+	if len(command.State.Digests) > 0 {
+		s.digests = slices.Concat(s.digests[:command.State.DigestStart], command.State.Digests)
 	}
-	for _, id := range command.Stitched {
+	for _, id := range command.State.Stitched {
 		s.marks[id] = true
 	}
-	s.foreign = append(s.foreign, command.Foreign...)
-	for _, query := range command.ReadLedgers {
+	s.foreign = append(s.foreign, command.Requests.Removals.Foreign...)
+	for _, query := range command.Requests.Reads.Ledgers {
 		if receipt := s.receipts[query.Segment.Range]; receipt != nil && receipt.GetSegmentID() == query.Segment {
 			last := receipt.GetRunningDigest()
 			forkLedger := chain.Sequence(last[3]) | chain.Sequence(last[4])<<8
-			s.pending.Ledgers = append(s.pending.Ledgers, protocol.LedgerHashes{
+			s.pending.Reads.Ledgers = append(s.pending.Reads.Ledgers, protocol.LedgerHashes{
 				Query: query, HeaderHash: newBoundary(query.Ledger).HeaderHash, RunningDigest: newRunningDigest(query.Ledger, forkLedger),
 			})
 		}
 	}
-	for _, ledgers := range command.Verify {
-		s.pending.Verified = append(s.pending.Verified, protocol.Verification{Range: ledgers, IsIntact: s.receipts[ledgers] != nil})
+	for _, ledgers := range command.Requests.Reads.Verify {
+		s.pending.Reads.Verified = append(s.pending.Reads.Verified, protocol.Verification{Range: ledgers, IsIntact: s.receipts[ledgers] != nil})
 	}
 }
 

@@ -73,7 +73,7 @@ func (s *storeSet) requestLedgerReads(now time.Time) {
 			read.requestTime, read.hasTimedOut = now, !read.requestTime.IsZero()
 			for name, store := range s.members {
 				if store.Condition == inventory.Connected && p.table.HasCopy(store.Store, query.Segment.Range) {
-					s.sendCommand(name, func(command *protocol.StoreCommand) { command.ReadLedgers = append(command.ReadLedgers, query) })
+					s.requestReads(name, func(reads *protocol.ReadRequests) { reads.Ledgers = append(reads.Ledgers, query) })
 				}
 			}
 		}

@@ -34,7 +34,7 @@ type prefix struct {
 	isStitchingDue bool
 	// unavailable holds the aligned ranges with stitched ledgers that no connected store has.
 	unavailable *roaring.Bitmap
-	// replicatedLedger is that of protocol.StoreCommand.Replicated.
+	// replicatedLedger is that of protocol.StoreState.Replicated.
 	replicatedLedger chain.Sequence
 	digestCheck      digestCheck
 	rowChecks        rowChecks

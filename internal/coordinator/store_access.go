@@ -8,7 +8,7 @@ import (
 
 // isInaccessible reports whether a read of the connected store's disk is blocked, or other stores are connected and none reaches it.
 func (s *storeSession) isInaccessible() bool {
-	if s.hasBlockedRead {
+	if s.disk.HasBlockedRead {
 		return true
 	}
 	hasPeer := false

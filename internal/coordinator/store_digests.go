@@ -90,7 +90,7 @@ func (d *digestSender) fillCommand(command *protocol.StoreCommand, digests []cha
 	}
 	if end := min(len(digests), start+limit); start < end {
 		d.sentCount = end
-		command.DigestStart, command.Digests = start, digests[start:end]
+		command.State.DigestStart, command.State.Digests = start, digests[start:end]
 	}
 	return d.sentCount < len(digests) && !d.isLeftToPeers(d.sentCount, digests)
 }

@@ -25,14 +25,13 @@ type storeSession struct {
 	// member is nil while the store is not a member.
 	member *member
 	// pending collects the requests for the next command.
-	pending protocol.StoreCommand
+	pending protocol.StoreRequests
 
-	waits                    protocol.StoreWaits  // as last reported
-	peers                    *protocol.PeerReport // likewise
-	hasBlockedRead           bool                 // likewise
-	hasInitializationFailure bool                 // likewise
-	isInventoryRequested     bool
-	isAskedForDigests        bool
+	waits                protocol.StoreWaits  // as last reported
+	peers                *protocol.PeerReport // likewise
+	disk                 protocol.DiskHealth  // likewise
+	isInventoryRequested bool
+	isAskedForDigests    bool
 	// recordedStart is the InventoryRequest.DigestsFrom of the session.
 	recordedStart int
 	// recorded, held and changes collect the inventory until it is complete.
@@ -41,7 +40,7 @@ type storeSession struct {
 	changes  []protocol.SegmentChange
 
 	digests digestSender
-	// sentPrepare is the last StoreCommand.Prepare, and prepared the last answer.
+	// sentPrepare is the last StoreRequests.Prepare, and prepared the last answer.
 	sentPrepare, prepared chain.Sequence
 	// digestedLedger is the settled ledger up to which the store has all digests, or has been sent them.
 	digestedLedger chain.Sequence
@@ -133,7 +132,7 @@ func (s *storeSession) setMember(store *member) {
 }
 
 // canSendInventory reports whether the store is connected and can open its directory. A nil s is allowed.
-func (s *storeSession) canSendInventory() bool { return s != nil && !s.hasInitializationFailure }
+func (s *storeSession) canSendInventory() bool { return s != nil && !s.disk.HasInitializationFailure }
 
 func (s *storeSession) disconnect(now time.Time, cause error) {
 	set, name := s.stores, s.address.Name
@@ -157,11 +156,10 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	if report.Hello == nil {
 		set.limit.addStoreWaits(s.waits, report.Waits)
 	}
-	s.reportTime, s.waits, s.hasInitializationFailure = now, report.Waits, report.HasInitializationFailure
+	s.reportTime, s.waits, s.disk = now, report.Waits, report.Disk
 	s.peers = cmp.Or(report.Peers, s.peers)
-	s.hasBlockedRead = report.HasBlockedRead
 	s.prepared = max(s.prepared, report.Prepared)
-	if report.Prepared > 0 || report.InventoryComplete || len(report.Changes)+len(report.Ledgers)+len(report.Verified) > 0 {
+	if report.Prepared > 0 || report.InventoryComplete || len(report.Changes)+len(report.Reads.Ledgers)+len(report.Reads.Verified) > 0 {
 		set.wakeStep.Notify()
 	}
 	s.digests.applyReport(report)
@@ -172,13 +170,13 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 		return
 	}
 	s.problems, store.FreeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
-	store.isDiskBlocked, store.hasWriteFailure = report.DiskBlocked, report.HasWriteFailure
-	store.HasSlowDisk = report.HasSlowDisk
-	store.HasFailingDisk = report.DiskBlocked || report.HasWriteFailure || report.HasRecordFailure
-	set.prefix.table.SetUsage(store.Store, store.Draining, report.DiskFull)
+	store.disk = report.Disk
+	store.HasSlowDisk = report.Disk.IsSlow
+	store.HasFailingDisk = report.Disk.IsFailing()
+	set.prefix.table.SetUsage(store.Store, store.Draining, report.Disk.RefusesUploads())
 	s.applySegments(now, report)
-	set.prefix.ledgerReads.applyAnswers(report.Ledgers)
-	for _, result := range report.Verified {
+	set.prefix.ledgerReads.applyAnswers(report.Reads.Ledgers)
+	for _, result := range report.Reads.Verified {
 		set.prefix.table.EndVerification(now, store.Store, result.Range, result.IsIntact)
 	}
 	for _, result := range report.Copied {
@@ -212,7 +210,7 @@ func (s *storeSession) applySegments(now time.Time, report *protocol.StoreReport
 	}
 	if store.Condition == inventory.Connected {
 		if foreign := p.applyChanges(now, store, s.held, s.changes); len(foreign) > 0 {
-			s.pending.Foreign = append(s.pending.Foreign, foreign...)
+			s.pending.Removals.Foreign = append(s.pending.Removals.Foreign, foreign...)
 			s.wake.Notify()
 		}
 		s.held, s.changes = nil, nil
@@ -233,13 +231,12 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 	if s.member == nil {
 		return set.buildNonMemberCommand(name)
 	}
-	command := s.pending
-	s.pending = protocol.StoreCommand{}
-	command.Epoch = set.record.Epoch
-	command.Settings, command.Stores = s.takeUpdates(set.hub)
+	command := protocol.StoreCommand{Epoch: set.record.Epoch, Requests: s.pending}
+	s.pending = protocol.StoreRequests{}
+	command.State.Settings, command.State.Stores = s.takeUpdates(set.hub)
 	if s.sentCondition != set.condition {
 		s.sentCondition = set.condition
-		command.Condition = set.condition
+		command.State.Condition = set.condition
 	}
 	if s.sentSettings == nil {
 		return &command
@@ -248,7 +245,7 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 		s.isInventoryRequested = true
 		s.recordedStart = s.selectDigestStart()
 		receiptsFrom := set.prefix.size.Range(len(stitched.GetProvenReceipts())).First
-		command.Inventory = &protocol.InventoryRequest{ReceiptsFrom: receiptsFrom, DigestsFrom: s.recordedStart}
+		command.Requests.Inventory = &protocol.InventoryRequest{ReceiptsFrom: receiptsFrom, DigestsFrom: s.recordedStart}
 	}
 	s.addSettledContent(&command)
 	return &command
@@ -282,8 +279,8 @@ func (s *storeSession) addSettledContent(command *protocol.StoreCommand) {
 	}
 	isConnected := s.member.Condition == inventory.Connected
 	if isConnected {
-		command.Replicated = s.stores.prefix.replicatedLedger
-		command.Stitched = s.member.TakeMarks(settled)
+		command.State.Replicated = s.stores.prefix.replicatedLedger
+		command.State.Stitched = s.member.TakeMarks(settled)
 		hasMore = hasMore || s.member.HasMarks(settled)
 	}
 	if hasMore {
@@ -294,7 +291,7 @@ func (s *storeSession) addSettledContent(command *protocol.StoreCommand) {
 	hasAllMarks := isConnected && isComplete && s.sentCondition != nil
 	if hasAllMarks && settled > s.sentPrepare {
 		s.sentPrepare = settled
-		command.Prepare = settled
+		command.Requests.Prepare = settled
 	}
 }
 
@@ -303,11 +300,11 @@ func (s *storeSet) buildNonMemberCommand(name string) *protocol.StoreCommand {
 	command := &protocol.StoreCommand{Epoch: s.record.Epoch}
 	switch recorded := s.record.FindStore(name); {
 	case recorded == nil:
-		command.Waiting = describeNonMember(name)
+		command.State.Waiting = describeNonMember(name)
 	case s.mayHoldLastCopies(name):
-		command.Waiting = describeNeededStore(name)
+		command.State.Waiting = describeNeededStore(name)
 	case s.condition != nil: // The leader has compared the first inventories.
-		command.Drained = recorded.State == protocol.MemberRemoved && !slices.Contains(s.removedVoters, name)
+		command.State.Drained = recorded.State == protocol.MemberRemoved && !slices.Contains(s.removedVoters, name)
 	}
 	return command
 }

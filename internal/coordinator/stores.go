@@ -39,7 +39,7 @@ type storeSet struct {
 	removedVoters []string
 	// settled holds the ends of the ledgers that the record has settled above its watermark, in ascending order.
 	settled []chain.Watermark
-	// condition is protocol.StoreCommand.Condition, or nil. It is replaced, never modified.
+	// condition is protocol.StoreState.Condition, or nil. It is replaced, never modified.
 	condition      *protocol.WatermarkReply
 	digestChecksum prefixChecksum
 	// inventoryCount is the number of inventories that have arrived.
@@ -53,13 +53,12 @@ type storeSet struct {
 
 type member struct {
 	*inventory.Store
-	absentSince   time.Time
-	build         string
-	isDiskBlocked bool
+	absentSince time.Time
+	build       string
+	// disk is that of the store's last report.
+	disk protocol.DiskHealth
 	// hasInventory is true once the table has had the store's segments.
 	hasInventory bool
-	// hasWriteFailure is that of the store's last report.
-	hasWriteFailure bool
 	// isDispensable is true while the store is draining and no longer needed.
 	isDispensable bool
 	// isRemovalProposed is true once this leader has proposed the removal that ends the store's drain.
@@ -247,19 +246,20 @@ func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isIdle b
 		}
 		switch pending := &session.pending; action.Kind {
 		case inventory.Copy:
-			pending.Copy = append(pending.Copy, protocol.CopyRequest{Range: action.Range, Sources: action.Sources})
+			pending.Copies.Start = append(pending.Copies.Start, protocol.CopyRequest{Range: action.Range, Sources: action.Sources})
 		case inventory.CancelCopy:
-			pending.Copy = slices.DeleteFunc(pending.Copy, func(request protocol.CopyRequest) bool { return request.Range == action.Range })
-			pending.CancelCopy = append(pending.CancelCopy, action.Range)
+			isCancelled := func(request protocol.CopyRequest) bool { return request.Range == action.Range }
+			pending.Copies.Start = slices.DeleteFunc(pending.Copies.Start, isCancelled)
+			pending.Copies.Cancel = append(pending.Copies.Cancel, action.Range)
 		case inventory.Verify:
-			pending.Verify = append(pending.Verify, action.Range)
+			pending.Reads.Verify = append(pending.Reads.Verify, action.Range)
 		case inventory.SetAside:
-			pending.SetAside = append(pending.SetAside, action.Range)
+			pending.Removals.SetAside = append(pending.Removals.SetAside, action.Range)
 		case inventory.Delete:
 			if s.prefix.isReplaceable(action.Range) {
-				pending.Delete = append(pending.Delete, action.Range)
+				pending.Removals.Delete = append(pending.Removals.Delete, action.Range)
 			} else {
-				pending.SetAside = append(pending.SetAside, action.Range)
+				pending.Removals.SetAside = append(pending.Removals.SetAside, action.Range)
 			}
 		}
 		session.wake.Notify()
@@ -288,7 +288,7 @@ func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
 		list = append(list, protocol.StoreStatus{
 			Name: name, Address: store.Address, Zone: store.Zone,
 			Version: store.build, Connected: s.getSession(name) != nil, Draining: store.Draining,
-			DiskFull: store.DiskFull && !store.isDiskBlocked, DiskBlocked: store.isDiskBlocked,
+			DiskFull: store.disk.IsFull, DiskBlocked: store.disk.HasBlockedWrite,
 			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		})
 	}
@@ -367,7 +367,7 @@ func (s *storeSet) checkWritable(replicaCount int, excludedName string) error {
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		switch store := s.members[name]; {
 		case name == excludedName:
-		case s.getSession(name) == nil || store.Draining || store.DiskFull || store.hasWriteFailure:
+		case s.getSession(name) == nil || store.Draining || store.DiskFull || store.disk.HasWriteFailure:
 			others = append(others, name)
 		default:
 			writableCount++

@@ -217,8 +217,9 @@ func (n *testNode) newLeader(identity protocol.Identity, markDelay time.Duration
 	handleReports(mux, identity, getWatermark)
 	transport.HandleSession(mux, protocol.StoreSessionProcedure, func(_ context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
 		command := &protocol.StoreCommand{
-			Epoch: 1, Settings: &protocol.Settings{Identity: identity, Replicas: 1},
-			Inventory: &protocol.InventoryRequest{ReceiptsFrom: 1}, Digests: digests,
+			Epoch:    1,
+			State:    protocol.StoreState{Settings: &protocol.Settings{Identity: identity, Replicas: 1}, Digests: digests},
+			Requests: protocol.StoreRequests{Inventory: &protocol.InventoryRequest{ReceiptsFrom: 1}},
 		}
 		for ; ; command = (&protocol.StoreCommand{Epoch: 1}) { // each report is answered with a heartbeat
 			report, err := stream.Receive()
@@ -228,10 +229,10 @@ func (n *testNode) newLeader(identity protocol.Identity, markDelay time.Duration
 			for _, change := range report.Changes {
 				if change.Receipt != nil {
 					n.hasReceipt.Store(true)
-					command.Stitched = append(command.Stitched, change.Receipt.GetSegmentID())
+					command.State.Stitched = append(command.State.Stitched, change.Receipt.GetSegmentID())
 				}
 			}
-			if len(command.Stitched) > 0 {
+			if len(command.State.Stitched) > 0 {
 				time.Sleep(markDelay)
 			}
 			if err := stream.Send(command); err != nil {

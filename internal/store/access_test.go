@@ -24,9 +24,9 @@ func testCopyToADiskWithBlockedReadsFails(t *testing.T) {
 		return nil
 	})
 	request := protocol.CopyRequest{Range: segmentSize.Range(0), Sources: []protocol.Member{stores[0].Member}}
-	stores[1].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{request}})
+	stores[1].requestCopies(request)
 	stores[1].waitForView("the copy has failed", func(view *sessionView) bool {
-		return len(view.copied) > 0 && view.copied[0].Failure != "" && view.lastReport.DiskBlocked
+		return len(view.copied) > 0 && view.copied[0].Failure != "" && view.lastReport.Disk.HasBlockedWrite
 	})
 }
 

@@ -31,9 +31,9 @@ func testBlockedReadIsReportedWhileItLasts(t *testing.T) {
 	defer releaseReads()
 	reads.Go(func() { s.reader.CheckSegments(t.Context(), ledgers) })
 	s.waitForDiskProblem("the disk of /store does not respond to a read")
-	s.waitForView("HasBlockedRead is true", func(view *sessionView) bool { return view.lastReport.HasBlockedRead })
+	s.waitForView("HasBlockedRead is true", func(view *sessionView) bool { return view.lastReport.Disk.HasBlockedRead })
 	releaseReads()
 	s.waitForView("the problem has ended", func(view *sessionView) bool {
-		return !view.lastReport.HasBlockedRead && len(view.lastReport.Problems) == 0
+		return !view.lastReport.Disk.HasBlockedRead && len(view.lastReport.Problems) == 0
 	})
 }

@@ -223,7 +223,10 @@ func (c *testCluster) runSession(_ context.Context, stream transport.Stream[prot
 	}
 	c.mutex.Lock()
 	c.sessions[view.hello.Name] = view
-	command := &protocol.StoreCommand{Settings: new(c.settings), Inventory: &protocol.InventoryRequest{ReceiptsFrom: c.receiptsFrom}}
+	command := &protocol.StoreCommand{
+		State:    protocol.StoreState{Settings: new(c.settings)},
+		Requests: protocol.StoreRequests{Inventory: &protocol.InventoryRequest{ReceiptsFrom: c.receiptsFrom}},
+	}
 	c.mutex.Unlock()
 	ended := make(chan struct{})
 	go func() {
@@ -243,7 +246,7 @@ func (c *testCluster) runSession(_ context.Context, stream transport.Stream[prot
 		case <-view.hasMarks:
 			command = &protocol.StoreCommand{}
 			c.mutex.Lock()
-			command.Stitched, view.unsentMarks = view.unsentMarks, nil
+			command.State.Stitched, view.unsentMarks = view.unsentMarks, nil
 			c.mutex.Unlock()
 		case <-ended:
 			return nil
@@ -262,8 +265,8 @@ func (c *testCluster) receiveReport(view *sessionView, stream transport.Stream[p
 	for _, run := range report.Held {
 		view.held = append(view.held, chain.Range{First: run.First, Last: segmentSize.Range(segmentSize.Index(run.First) + len(run.Digests) - 1).Last})
 	}
-	view.conflicts, view.verified = append(view.conflicts, report.Conflicts...), append(view.verified, report.Verified...)
-	view.ledgers = append(view.ledgers, report.Ledgers...)
+	view.conflicts, view.verified = append(view.conflicts, report.Conflicts...), append(view.verified, report.Reads.Verified...)
+	view.ledgers = append(view.ledgers, report.Reads.Ledgers...)
 	view.copied = append(view.copied, report.Copied...)
 	view.prepared = cmp.Or(report.Prepared, view.prepared)
 	if report.Mirrors != nil {
@@ -370,7 +373,7 @@ func (c *testCluster) startStores(count int) (stores []*testStore) {
 		}
 	})
 	for _, s := range stores {
-		s.apply(&protocol.StoreCommand{Stores: listStores(stores...)})
+		s.applyState(protocol.StoreState{Stores: listStores(stores...)})
 		s.waitForRecord()
 	}
 	return stores
@@ -424,12 +427,29 @@ func (s *testStore) getView() sessionView {
 
 func (s *testStore) send(command *protocol.StoreCommand) { s.getView().commands <- command }
 
+func (s *testStore) sendState(state protocol.StoreState) {
+	s.send(&protocol.StoreCommand{State: state})
+}
+
+func (s *testStore) requestCopies(requests ...protocol.CopyRequest) {
+	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Copies: protocol.CopyRequests{Start: requests}}})
+}
+
+func newDeleteCommand(ranges []chain.Range) *protocol.StoreCommand {
+	return &protocol.StoreCommand{Requests: protocol.StoreRequests{Removals: protocol.RemovalRequests{Delete: ranges}}}
+}
+
+func (s *testStore) applyState(state protocol.StoreState) {
+	s.cluster.t.Helper()
+	s.apply(&protocol.StoreCommand{State: state})
+}
+
 // apply sends command, and waits until the store has applied its settings, stores, digests and marks.
 func (s *testStore) apply(command *protocol.StoreCommand) {
 	s.cluster.t.Helper()
-	command.Prepare = chain.Sequence(s.cluster.prepareCount.Add(1))
+	command.Requests.Prepare = chain.Sequence(s.cluster.prepareCount.Add(1))
 	s.send(command)
-	s.waitForView("the command is acknowledged", func(view *sessionView) bool { return view.prepared == command.Prepare })
+	s.waitForView("the command is acknowledged", func(view *sessionView) bool { return view.prepared == command.Requests.Prepare })
 }
 
 func (s *testStore) waitForSegments(expected ...chain.Range) {
@@ -505,7 +525,7 @@ func (c *testCluster) startReplicatedStores(source *segmenttest.Chain) []*testSt
 		requireNoError(t, errors.Join(stores[i%3].upload(content), stores[(i+1)%3].upload(content)))
 	}
 	for _, s := range stores {
-		s.apply(&protocol.StoreCommand{Digests: computeDigests(source)})
+		s.applyState(protocol.StoreState{Digests: computeDigests(source)})
 	}
 	c.commitWatermark(newWatermark(source, last))
 	for _, s := range stores {

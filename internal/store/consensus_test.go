@@ -62,7 +62,7 @@ func (n *realNode) stitchSegment(index int) {
 	id := n.source.OpenSegment(n.t, ledgers).Info().Receipt.GetSegmentID()
 	for _, s := range n.stores {
 		s.uploadRanges(n.source, ledgers)
-		s.apply(&protocol.StoreCommand{Digests: computeDigests(n.source)[:index+1], Stitched: []chain.SegmentID{id}})
+		s.applyState(protocol.StoreState{Digests: computeDigests(n.source)[:index+1], Stitched: []chain.SegmentID{id}})
 	}
 	ctx, cancel := context.WithTimeout(n.t.Context(), testTimeout)
 	defer cancel()

@@ -19,7 +19,7 @@ func TestFailedCopyIsReportedWithItsCause(t *testing.T) {
 
 func testFailedCopyIsReportedWithItsCause(t *testing.T) {
 	stores, ledgers := newCluster(t).startStores(2), segmentSize.Range(0)
-	stores[1].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: ledgers, Sources: []protocol.Member{stores[0].Member}}}})
+	stores[1].requestCopies(protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{stores[0].Member}})
 	view := stores[1].waitForView("the copy has ended", func(view *sessionView) bool { return len(view.copied) > 0 })
 	if result := view.copied[0]; result.Range != ledgers || !strings.Contains(result.Failure, stores[0].Name) {
 		t.Fatalf("expected a failure of %s at %s, actual %+v", ledgers, stores[0].Name, result)
@@ -51,12 +51,13 @@ func testCancelledCopiesNeitherRunNorBlockLaterOnes(t *testing.T) {
 	start, cancellation := new(protocol.StoreCommand), new(protocol.StoreCommand)
 	for index := range copyCount {
 		ledgers := segmentSize.Range(index)
-		start.Copy = append(start.Copy, protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{{Name: "silent", Address: silent.Addr().String()}}})
-		cancellation.CancelCopy = append(cancellation.CancelCopy, ledgers)
+		request := protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{{Name: "silent", Address: silent.Addr().String()}}}
+		start.Requests.Copies.Start = append(start.Requests.Copies.Start, request)
+		cancellation.Requests.Copies.Cancel = append(cancellation.Requests.Copies.Cancel, ledgers)
 	}
 	stores[1].send(start)
 	testutil.WaitUntil(t, "a copy has begun", func() bool { return connectionCount.Load() > 0 })
-	cancellation.Copy = []protocol.CopyRequest{{Range: segmentSize.Range(0), Sources: []protocol.Member{stores[0].Member}}}
+	cancellation.Requests.Copies.Start = []protocol.CopyRequest{{Range: segmentSize.Range(0), Sources: []protocol.Member{stores[0].Member}}}
 	stores[1].send(cancellation)
 	stores[1].waitForSegments(segmentSize.Range(0))
 	time.Sleep(2 * protocol.HeartbeatInterval)
@@ -81,7 +82,7 @@ func TestFailedWriteDelaysTheCopiesOfOtherSegments(t *testing.T) {
 				return nil
 			})
 			for index := range 2 {
-				stores[1].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: segmentSize.Range(index), Sources: []protocol.Member{stores[0].Member}}}})
+				stores[1].requestCopies(protocol.CopyRequest{Range: segmentSize.Range(index), Sources: []protocol.Member{stores[0].Member}})
 				stores[1].waitForView("the copy has ended", func(view *sessionView) bool { return len(view.copied) > index })
 			}
 			elapsed := time.Since(*failureTime.Load())

@@ -99,7 +99,7 @@ func testDamagedIndexIsFoundAndRebuilt(t *testing.T) {
 	for sequence := chain.Sequence(1); sequence <= source.GetRange().Last; sequence++ {
 		s.uploadRanges(source, chain.Range{First: sequence, Last: sequence})
 	}
-	s.send(&protocol.StoreCommand{Digests: computeDigests(source)})
+	s.sendState(protocol.StoreState{Digests: computeDigests(source)})
 	s.cluster.watermark.Store(uint32(source.GetRange().Last))
 	// A merge may replace the damaged file before the check reaches it.
 	testutil.WaitUntilWithin(t, testTimeout, "the check finds a damaged index file", func() bool {

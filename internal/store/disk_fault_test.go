@@ -21,7 +21,7 @@ func startScrubbedStore(t *testing.T, source *segmenttest.Chain) (*testStore, *m
 	options.ScrubInterval = 10 * time.Millisecond
 	s := newCluster(t).startStore(options)
 	s.uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1))
-	s.send(&protocol.StoreCommand{Digests: computeDigests(source)})
+	s.sendState(protocol.StoreState{Digests: computeDigests(source)})
 	s.waitForView("it has the digests", func(view *sessionView) bool { return view.lastReport.DigestCount > 0 })
 	s.cluster.watermark.Store(127)
 	return s, options.FS.(*memfs.FS)
@@ -105,7 +105,7 @@ func TestBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 func testBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 	source := newChain(t, 3)
 	s, fileSystem := startScrubbedStore(t, source)
-	s.apply(&protocol.StoreCommand{Stores: listStores(s, s.cluster.startStore(newMemoryOptions("peer")))})
+	s.applyState(protocol.StoreState{Stores: listStores(s, s.cluster.startStore(newMemoryOptions("peer")))})
 	isResumed := make(chan struct{})
 	fileSystem.SetFault(func(operation, _ string) error {
 		if operation == "sync" {
@@ -119,14 +119,14 @@ func testBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 		t.Fatalf("expected a blocked disk, actual %v", err)
 	}
 	s.waitForDiskProblem("the disk of /store does not respond")
-	if view := s.getView(); !view.lastReport.DiskFull || !view.lastReport.DiskBlocked || s.hasSavedRecord() {
+	if view := s.getView(); !view.lastReport.Disk.RefusesUploads() || !view.lastReport.Disk.HasBlockedWrite || s.hasSavedRecord() {
 		t.Errorf("expected an unwritable store without an acknowledgement, actual %+v", view.lastReport)
 	}
 	requireLedger(t, s, source, 100)
 
 	close(isResumed)
 	s.waitForView("it has recovered", func(view *sessionView) bool {
-		return !view.lastReport.DiskFull && len(view.lastReport.Problems) == 0 && s.hasSavedRecord()
+		return !view.lastReport.Disk.RefusesUploads() && len(view.lastReport.Problems) == 0 && s.hasSavedRecord()
 	})
 	requireNoError(t, s.upload(content))
 }

@@ -49,7 +49,7 @@ func (s *testStore) reportReplicatedUntil(ledger chain.Sequence, description str
 		settings := &protocol.Settings{Identity: testIdentity}
 		settings.Replicas = 1
 		select {
-		case s.getView().commands <- &protocol.StoreCommand{Settings: settings, Replicated: ledger}:
+		case s.getView().commands <- &protocol.StoreCommand{State: protocol.StoreState{Settings: settings, Replicated: ledger}}:
 		default:
 		}
 		return condition()
@@ -71,7 +71,7 @@ func testFilesOfAnotherChainAreNeverDeleted(t *testing.T) {
 	foundName, shortName := s.writeSegmentFile("found/segments", other, segmentSize.Range(0)), s.writeSegmentFile("segments", other, short)
 	s.writeSegmentFile("found/segments", source, chain.Range{First: 64, Last: 70})
 	s = s.cluster.startStore(s.options)
-	s.apply(&protocol.StoreCommand{Delete: []chain.Range{short}})
+	s.apply(newDeleteCommand([]chain.Range{short}))
 	s.reportReplicatedUntil(127, "found/ is empty", func() bool { return !s.hasFile("segments", shortName) && len(s.listFiles("found/segments")) == 0 })
 	if !s.hasFile("foreign", foundName) || !s.hasFile("foreign", shortName) || len(s.listFiles("foreign")) != 2 {
 		t.Fatalf("expected exactly %s and %s in foreign/", foundName, shortName)

@@ -40,7 +40,7 @@ func testObjectOfAnotherHashIsNotServedAndIsReplaced(t *testing.T) {
 	}
 	stores[0].waitForDiskProblem("hash mismatch")
 	stores[0].waitForSegments()
-	stores[0].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: ledgers, Sources: []protocol.Member{stores[1].Member}}}})
+	stores[0].requestCopies(protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{stores[1].Member}})
 	stores[0].waitForSegments(ledgers)
 	result := stores[0].reader.CheckSegments(t.Context(), ledgers)
 	if len(result.Segments) != 2 || result.Segments[0].Damage+result.Segments[1].Damage != "" {

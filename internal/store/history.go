@@ -47,7 +47,7 @@ func (h *nodeHistory) HasShadows(ctx context.Context, ledger chain.Sequence) (bo
 	})
 }
 
-// readRunningDigest answers protocol.StoreCommand.ReadDigest. After a failure the coordinator asks again.
+// readRunningDigest answers protocol.ReadRequests.RunningDigest. After a failure the coordinator asks again.
 func (s *session) readRunningDigest(segments *segmentstore.Store, ledger chain.Sequence) {
 	answer := new(protocol.RunningDigest)
 	read := func(source *segment.Reader) error {
@@ -55,8 +55,11 @@ func (s *session) readRunningDigest(segments *segmentstore.Store, ledger chain.S
 		answer.Segment, answer.Digest = source.Info().Receipt.Range, summary.RunningDigest
 		return err
 	}
-	if answer.IsFound = segments.Read(ledger, read) != nil; !answer.IsFound || s.found.Load().ReadSegment(s.ctx, ledger, read) == nil {
-		s.runningDigest.Store(answer)
-		s.requestReport()
+	if err := segments.Read(ledger, read); err != nil {
+		if err := s.found.Load().ReadSegment(s.ctx, ledger, read); err != nil {
+			return
+		}
+		answer.IsFound = true
 	}
+	s.addReadResult(func(results *protocol.ReadResults) { results.RunningDigest = answer })
 }

@@ -28,7 +28,7 @@ func testNewStoreRetriesItsIdentityWithinOneSession(t *testing.T) {
 	var session *sessionView
 	var initialCount int32
 	s.waitForView("it repeats the write in a session that has reported the failure", func(view *sessionView) bool {
-		if session != view && view.lastReport.HasInitializationFailure {
+		if session != view && view.lastReport.Disk.HasInitializationFailure {
 			session, initialCount = view, attemptCount.Load()
 		}
 		return session == view && attemptCount.Load() > initialCount
@@ -36,7 +36,9 @@ func testNewStoreRetriesItsIdentityWithinOneSession(t *testing.T) {
 	s.waitForDiskProblem("input/output error")
 
 	fileSystem.SetFault(nil)
-	s.waitForView("the inventory is complete", func(view *sessionView) bool { return view.isComplete && !view.lastReport.HasInitializationFailure })
+	s.waitForView("the inventory is complete", func(view *sessionView) bool {
+		return view.isComplete && !view.lastReport.Disk.HasInitializationFailure
+	})
 	s.uploadRanges(newChain(t, 1), segmentSize.Range(0))
 	s.waitForSegments(segmentSize.Range(0))
 }

@@ -82,7 +82,7 @@ func (s *server) raiseEpoch(epoch uint64) uint64 {
 // checkLeader returns an error unless the store may obey command.
 func (s *server) checkLeader(ctx context.Context, command *protocol.StoreCommand) error {
 	// A store that has just started knows no epoch, so it removes no segment before it has caught up.
-	if len(command.Delete)+len(command.SetAside)+len(command.Foreign) > 0 {
+	if !command.Requests.Removals.IsEmpty() {
 		select {
 		case <-s.hasRecord:
 		case <-ctx.Done():

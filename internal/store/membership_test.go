@@ -114,16 +114,19 @@ func testStoreObeysNoSupersededLeader(t *testing.T) {
 	}
 	s.cluster.commitEpoch(6)
 	s.waitForRecord()
-	requireIgnored(&protocol.StoreCommand{Epoch: 5, Delete: []chain.Range{ledgers}})
+	requireIgnored(&protocol.StoreCommand{
+		Epoch:    5,
+		Requests: protocol.StoreRequests{Removals: protocol.RemovalRequests{Delete: []chain.Range{ledgers}}},
+	})
 
 	// After a restart the store cannot tell which epoch is the latest until it hears the consensus.
 	s.stop()
 	s.cluster.cutsOffNewStores.Store(true)
 	s = s.cluster.startStore(s.options)
-	requireIgnored(&protocol.StoreCommand{Delete: []chain.Range{ledgers}})
+	requireIgnored(newDeleteCommand([]chain.Range{ledgers}))
 	s.member.isCutOff.Store(false)
 	s.waitForRecord()
-	s.send(&protocol.StoreCommand{Delete: []chain.Range{ledgers}})
+	s.send(newDeleteCommand([]chain.Range{ledgers}))
 	s.waitForSegments()
 }
 
@@ -134,7 +137,7 @@ func TestConditionOutlastsItsLeaderOnlyForAFailover(t *testing.T) {
 func testConditionOutlastsItsLeaderOnlyForAFailover(t *testing.T) {
 	s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
 	s.cluster.commit(func(record *protocol.Record) { record.Settings.NetworkURLs = []string{"https://rpc.example"} })
-	s.apply(&protocol.StoreCommand{Condition: &protocol.WatermarkReply{State: protocol.StateSynced, Following: true, Target: 63}})
+	s.applyState(protocol.StoreState{Condition: &protocol.WatermarkReply{State: protocol.StateSynced, Following: true, Target: 63}})
 	requireCurrent := func(expected bool) {
 		t.Helper()
 		reply, err := s.reader.GetWatermark(t.Context())
@@ -187,7 +190,7 @@ func TestNoDamagedStateFileMovesASegment(t *testing.T) {
 				if slices.Contains(s.getView().unknownOrigins, unstitched) != (name == "received" && offset < 0) {
 					t.Fatalf("offset %d: segments of unknown origin are %v", offset, s.getView().unknownOrigins)
 				}
-				s.apply(&protocol.StoreCommand{Digests: computeDigests(source)[:1]})
+				s.applyState(protocol.StoreState{Digests: computeDigests(source)[:1]})
 				s.waitForRecord()
 				requireLedger(t, s, source, 30)
 				requireLedger(t, s, source, 80)

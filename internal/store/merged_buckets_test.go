@@ -46,7 +46,7 @@ func TestBucketComesFromTheMirrorsOnlyIfALocalMergeInputIsDamaged(t *testing.T) 
 			c.settings.ReadThrough, c.settings.RemoteLevel, c.settings.Mirrors = true, level, []protocol.MirrorConfig{{URL: mirror}}
 			c.mutex.Unlock()
 			s := c.startStore(store.Options{Name: "store", Directory: t.TempDir(), FS: vfs.OS{}}) // The cache maps its files.
-			s.apply(&protocol.StoreCommand{Stores: listStores(s)})
+			s.applyState(protocol.StoreState{Stores: listStores(s)})
 			for _, input := range inputs {
 				_, err := c.client.QueryBucket(t.Context(), storeclient.BucketRoute{Address: s.Address}, input.Hash, nil)
 				requireNoError(t, err)

@@ -71,7 +71,7 @@ func testObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 		}
 		requireNoError(t, stores[0].upload(file))
 		copyTo := func(target, from *testStore) {
-			target.send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: ledgers, Sources: []protocol.Member{from.Member}}}})
+			target.requestCopies(protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{from.Member}})
 			target.waitForSegments(ledgers)
 		}
 		copyTo(stores[1], stores[0])
@@ -150,7 +150,7 @@ func testDerivedBucketsAreServedByEveryStoreOrUnavailable(t *testing.T) {
 
 	// A new store has cached nothing, and knows only a store that lacks a third of the inputs.
 	late := c.startStore(newMemoryOptions("late"))
-	late.apply(&protocol.StoreCommand{Stores: listStores(late, stores[0])})
+	late.applyState(protocol.StoreState{Stores: listStores(late, stores[0])})
 	if _, err := readServedBucket(t, late, merged); !errors.Is(err, reader.ErrUnavailable) || errors.Is(err, reader.ErrNotFound) || !strings.Contains(err.Error(), "derive bucket") {
 		t.Fatalf("expected an unavailable input, actual %v", err)
 	}

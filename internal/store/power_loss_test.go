@@ -44,10 +44,13 @@ func runUntilPowerLoss(t *testing.T, c *testCluster, fileSystem *memfs.FS, sourc
 			}
 			return confirmed
 		}
-		command := &protocol.StoreCommand{Digests: computeDigests(source)[:(ledgers.Last + 1).CheckpointIndex()], Prepare: ledgers.Last}
+		command := &protocol.StoreCommand{
+			State:    protocol.StoreState{Digests: computeDigests(source)[:(ledgers.Last + 1).CheckpointIndex()]},
+			Requests: protocol.StoreRequests{Prepare: ledgers.Last},
+		}
 		confirmed.segments = append(slices.DeleteFunc(confirmed.segments, func(held chain.Range) bool {
 			if ledgers.Covers(held) {
-				command.Delete = append(command.Delete, held)
+				command.Requests.Removals.Delete = append(command.Requests.Removals.Delete, held)
 			}
 			return ledgers.Covers(held)
 		}), ledgers)
@@ -115,7 +118,7 @@ func checkRecovery(t *testing.T, s *testStore, source *segmenttest.Chain, confir
 	}
 	// The digests that survived are a correct prefix, and everything acknowledged is searchable.
 	digestCount := view.firstReport.DigestCount
-	s.send(&protocol.StoreCommand{DigestStart: digestCount, Digests: computeDigests(source)[digestCount:]})
+	s.sendState(protocol.StoreState{DigestStart: digestCount, Digests: computeDigests(source)[digestCount:]})
 	for sequence := chain.Sequence(1); sequence <= confirmed.watermark; sequence += 9 {
 		requireLedger(t, s, source, sequence)
 		requireTransactions(t, s, source, sequence)

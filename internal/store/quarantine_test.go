@@ -24,7 +24,7 @@ func testQuarantinedFileOutlastsAnUnmarkedSegmentOfAPeer(t *testing.T) {
 	s.uploadRanges(source, ledgers)
 	s.stitch(source, ledgers)
 	peer.uploadRanges(newOtherChain(t, 1), ledgers)
-	s.send(&protocol.StoreCommand{Stores: listStores(s, peer)})
+	s.sendState(protocol.StoreState{Stores: listStores(s, peer)})
 	var openCount atomic.Int32
 	options.FS.(*memfs.FS).SetFault(func(operation, path string) error {
 		if operation == "open" && strings.Contains(path, "/quarantine/") {
@@ -38,7 +38,7 @@ func testQuarantinedFileOutlastsAnUnmarkedSegmentOfAPeer(t *testing.T) {
 	if s.reportReplicatedUntil(0, "several checks of the file", func() bool { return openCount.Load() > 12 || isDeleted() }); isDeleted() {
 		t.Fatal("the only copy of the stitched content is deleted")
 	}
-	peer.apply(&protocol.StoreCommand{Delete: []chain.Range{ledgers}})
+	peer.apply(newDeleteCommand([]chain.Range{ledgers}))
 	peer.waitForSegments()
 	peer.uploadRanges(source, ledgers)
 	peer.stitch(source, ledgers)

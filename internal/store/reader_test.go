@@ -208,7 +208,7 @@ func testUnstitchedDataIsRefusedUntilItIsCommitted(t *testing.T) {
 	source, c := newChain(t, 2), newCluster(t)
 	s := c.startStore(newMemoryOptions("store"))
 	s.uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1))
-	s.apply(&protocol.StoreCommand{Digests: computeDigests(source)})
+	s.applyState(protocol.StoreState{Digests: computeDigests(source)})
 	// A record that is saved may never be committed, and a restart must not serve it either.
 	uncommitted := *c.record.Load()
 	uncommitted.Watermark = newWatermark(source, 127)
@@ -327,7 +327,7 @@ func TestReadsContinueWhileSegmentsAreSuperseded(t *testing.T) {
 	}
 	for range 20 {
 		s.uploadRanges(source, full...)
-		s.send(&protocol.StoreCommand{Delete: shorts})
+		s.send(newDeleteCommand(shorts))
 		s.waitForSegments(full...)
 		full, shorts = shorts, full
 	}

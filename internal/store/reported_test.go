@@ -19,7 +19,7 @@ func testStoreLearnsTheReportedLedgerFromAPeer(t *testing.T) {
 	source, c := newChain(t, 2), newCluster(t)
 	stores := c.startStores(3)
 	stores[1].uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1))
-	stores[1].apply(&protocol.StoreCommand{Digests: computeDigests(source)})
+	stores[1].applyState(protocol.StoreState{Digests: computeDigests(source)})
 	// The holder has saved a record that it has not seen committed.
 	stores[1].member.isCutOff.Store(true)
 	uncommitted := *c.record.Load()
@@ -45,7 +45,7 @@ func testStoreFetchesMissingDigestsFromAPeer(t *testing.T) {
 	stores[0].uploadRanges(source, segmentSize.Range(3))
 	digests := computeDigests(source)
 	for index, own := range [][]chain.Hash{digests[:1], computeDigests(newOtherChain(t, 4)), digests} {
-		stores[index].apply(&protocol.StoreCommand{Digests: own})
+		stores[index].applyState(protocol.StoreState{Digests: own})
 	}
 	c.commitWatermark(newWatermark(source, 255))
 	testutil.WaitUntil(t, "ledger 200 is readable", func() bool {
@@ -62,7 +62,7 @@ func TestQueryReadsAMissingDigestFromAPeer(t *testing.T) {
 		stores := c.startStores(3)
 		digests := computeDigests(source)
 		for index, own := range [][]chain.Hash{digests[:1], computeDigests(newOtherChain(t, 4)), digests} {
-			stores[index].apply(&protocol.StoreCommand{Digests: own})
+			stores[index].applyState(protocol.StoreState{Digests: own})
 		}
 		for _, s := range stores {
 			s.reader.RaiseReportedLedger(255)

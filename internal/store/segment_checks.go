@@ -9,40 +9,48 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// segmentChecks holds the answers to protocol.StoreCommand.ReadLedgers and Verify that are not yet reported.
-type segmentChecks struct {
-	mutex    sync.Mutex
-	ledgers  []protocol.LedgerHashes
-	verified []protocol.Verification
+// readResults holds the answers to protocol.ReadRequests that are not yet reported. It is safe for concurrent use.
+type readResults struct {
+	mutex   sync.Mutex
+	results protocol.ReadResults
 }
 
-func (c *segmentChecks) takeResults() (ledgers []protocol.LedgerHashes, verified []protocol.Verification) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	ledgers, verified, c.ledgers, c.verified = c.ledgers, c.verified, nil, nil
-	return ledgers, verified
+func (r *readResults) take() protocol.ReadResults {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	results := r.results
+	r.results = protocol.ReadResults{}
+	return results
 }
 
-// startSegmentChecks answers command.ReadLedgers and command.Verify in the background. The leader bounds their number.
-func (s *session) startSegmentChecks(ctx context.Context, segments *segmentstore.Store, command *protocol.StoreCommand) {
-	for _, query := range command.ReadLedgers {
+// addReadResult lets add change the results of the next report, and requests that report.
+func (s *session) addReadResult(add func(*protocol.ReadResults)) {
+	s.reads.mutex.Lock()
+	defer s.reads.mutex.Unlock()
+	add(&s.reads.results)
+	s.requestReport()
+}
+
+// startReads answers requests in the background. The leader bounds their number.
+func (s *session) startReads(ctx context.Context, segments *segmentstore.Store, requests protocol.ReadRequests) {
+	for _, query := range requests.Ledgers {
 		s.background.Go(func() {
 			if hashes, err := readLedgerHashes(segments, query); err == nil { // otherwise the leader asks again
-				s.checks.mutex.Lock()
-				defer s.checks.mutex.Unlock()
-				s.checks.ledgers = append(s.checks.ledgers, hashes)
-				s.requestReport()
+				s.addReadResult(func(results *protocol.ReadResults) { results.Ledgers = append(results.Ledgers, hashes) })
 			}
 		})
 	}
-	for _, ledgers := range command.Verify {
+	for _, ledgers := range requests.Verify {
 		s.background.Go(func() {
-			err := segments.VerifySegment(ctx, ledgers)
-			s.checks.mutex.Lock()
-			defer s.checks.mutex.Unlock()
-			s.checks.verified = append(s.checks.verified, protocol.Verification{Range: ledgers, IsIntact: err == nil})
-			s.requestReport()
+			verification := protocol.Verification{Range: ledgers, IsIntact: segments.VerifySegment(ctx, ledgers) == nil}
+			s.addReadResult(func(results *protocol.ReadResults) { results.Verified = append(results.Verified, verification) })
 		})
+	}
+	if requests.RunningDigest != 0 {
+		s.background.Go(func() { s.readRunningDigest(segments, requests.RunningDigest) })
+	}
+	if len(requests.CheckRows) > 0 {
+		s.background.Go(func() { s.checkRows(segments, requests.CheckRows) })
 	}
 }
 

@@ -23,10 +23,8 @@ const reportInterval = protocol.HeartbeatInterval * 4 / 5
 type session struct {
 	*server
 	inventoryRequests chan protocol.InventoryRequest
-	prepared          atomic.Uint32                          // not yet reported
-	runningDigest     atomic.Pointer[protocol.RunningDigest] // not yet reported
-	rowChecks         rowCheckResults
-	checks            segmentChecks
+	prepared          atomic.Uint32 // not yet reported
+	reads             readResults
 
 	hasInitializationFailure atomic.Bool
 
@@ -59,134 +57,6 @@ func (s *session) end() {
 	defer s.endMutex.Unlock()
 	s.hasEnded = true
 	s.reader.EndSession()
-}
-
-// applyView passes the leader's view of the node to the reader, unless the session has ended.
-func (s *session) applyView(command *protocol.StoreCommand) {
-	s.endMutex.Lock()
-	defer s.endMutex.Unlock()
-	if s.hasEnded {
-		return
-	}
-	if command.Stores != nil {
-		s.reader.SetLeaderStores(command.Stores)
-		s.mirrors.stores.Store(&command.Stores)
-	}
-	if command.Condition != nil {
-		s.reader.SetCondition(*command.Condition)
-	}
-}
-
-func (s *session) applyCommand(ctx context.Context, command *protocol.StoreCommand) error {
-	if command.Epoch == 0 {
-		return nil // a heartbeat of a busy leader
-	}
-	if err := s.checkLeader(ctx, command); err != nil {
-		return err
-	}
-	if s.hasInitializationFailure.Load() {
-		return s.checkInitialization()
-	}
-	if command.Settings != nil {
-		if err := s.acceptIdentity(command.Settings.Identity); err != nil {
-			return s.deferInitialization(err)
-		}
-		s.replicaCount.Store(int32(command.Settings.Replicas))
-		s.cloneSourceURLs.Store(&command.Settings.CloneSources)
-		if err := s.mirrors.configure(command.Settings, &s.options); err != nil {
-			s.logger.Warn("mirror settings are unusable here; workers fetch buckets themselves", "error", err)
-		}
-		s.hasSettings = true
-	}
-	s.applyView(command)
-	if command.Inventory != nil && !s.hasSettings {
-		return errors.New("the coordinator requested the inventory before it sent its settings")
-	}
-	if s.hasSettings {
-		segments := s.segments.Load()
-		if err := s.applyPrefix(segments, command); err != nil {
-			return err
-		}
-		s.applyPlacement(ctx, segments, command)
-		s.startReads(ctx, segments, command)
-	}
-	s.applyMembership(command)
-	return nil
-}
-
-// applyPrefix applies what command says about the stitched ledgers, and starts the inventory.
-func (s *session) applyPrefix(segments *segmentstore.Store, command *protocol.StoreCommand) error {
-	if command.Inventory != nil {
-		select {
-		case s.inventoryRequests <- *command.Inventory:
-			s.reader.SetMember(true)
-		default:
-			return errors.New("the coordinator requested the inventory twice")
-		}
-	}
-	if len(command.Digests) > 0 {
-		if err := s.digests.Append(command.DigestStart, command.Digests); err != nil {
-			return err
-		}
-		s.reportDiskError(s.digests.Flush())
-	}
-	if len(command.Stitched) > 0 {
-		segments.MarkStitched(command.Stitched)
-		s.reportDiskError(segments.FlushMarks())
-	}
-	if command.Prepare != 0 {
-		s.prepared.Store(uint32(command.Prepare))
-		s.requestReport()
-	}
-	return nil
-}
-
-// applyPlacement copies and removes segments.
-func (s *session) applyPlacement(ctx context.Context, segments *segmentstore.Store, command *protocol.StoreCommand) {
-	for _, ledgers := range command.CancelCopy {
-		s.copies.cancelTask(ledgers)
-	}
-	for _, request := range command.Copy {
-		s.startCopy(ctx, segments, request)
-	}
-	for _, ledgers := range command.Delete {
-		segments.Delete(ledgers)
-	}
-	s.replicatedLedger.Store(uint32(command.Replicated))
-	for _, ledgers := range command.SetAside {
-		segments.SetAside(ledgers)
-		s.hasSetAside.Store(true)
-	}
-	for _, ledgers := range command.Foreign {
-		segments.RemoveForeign(ledgers)
-	}
-	if len(command.Foreign) > 0 {
-		segments.ReportForeign()
-		s.reader.ClearCache()
-	}
-}
-
-// startReads starts the reads of segments that later reports answer.
-func (s *session) startReads(ctx context.Context, segments *segmentstore.Store, command *protocol.StoreCommand) {
-	s.startSegmentChecks(ctx, segments, command)
-	if command.ReadDigest != 0 {
-		s.background.Go(func() { s.readRunningDigest(segments, command.ReadDigest) })
-	}
-	if len(command.CheckRows) > 0 {
-		s.background.Go(func() { s.checkRows(segments, command.CheckRows) })
-	}
-}
-
-func (s *session) applyMembership(command *protocol.StoreCommand) {
-	if command.Drained && !s.isDrained {
-		s.reader.SetMember(false)
-		s.logger.Info("store is drained and may be stopped")
-	}
-	if command.Waiting != s.waiting && command.Waiting != "" {
-		s.logger.Warn(command.Waiting)
-	}
-	s.isDrained = command.Drained
-	s.waiting = command.Waiting
 }
 
 // inventoryStep is a batch, an error, or with neither the end of the inventory.
@@ -251,9 +121,9 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 			}
 		}
 		if isInventorySent {
-			report.Ledgers, report.Verified = s.checks.takeResults()
-			report.Copied, report.Changes = s.copies.takeResults(), subscription.TakeChanges()
-			report.RunningDigest, report.CheckedRows = s.runningDigest.Swap(nil), s.rowChecks.take()
+			report.Reads = s.reads.take()
+			report.Copied = s.copies.takeResults()
+			report.Changes = subscription.TakeChanges()
 		}
 	}
 }
@@ -294,8 +164,8 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 	report.Prepared = chain.Sequence(s.prepared.Swap(0))
 	report.DigestCount, report.DigestChecksum = s.digests.GetChecksum()
 	report.Waits = s.metrics.waits.getWaits()
-	report.Problems, report.HasBlockedRead = s.listProblems()
-	report.Conflicts, report.HasRecordFailure = s.problems.takeConflicts(), s.hasRecordFailure.Load()
+	report.Problems, report.Disk.HasBlockedRead = s.listProblems()
+	report.Conflicts, report.Disk.HasRecordFailure = s.problems.takeConflicts(), s.hasRecordFailure.Load()
 	peers, peerProblems := s.reader.DescribePeers()
 	if report.Problems = append(report.Problems, peerProblems...); !reflect.DeepEqual(peers, s.sentPeers) {
 		report.Peers, s.sentPeers = peers, peers
@@ -311,24 +181,28 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 		report.FreeBytes, _ = s.options.FS.GetFreeBytes(s.options.Directory) // zero if unknown
 		report.StoredBytes = s.initialSegmentBytes
 		if s.hasInitializationFailure.Load() {
-			report.HasInitializationFailure, report.HasWriteFailure, report.HasRecordFailure = true, true, true
+			report.Disk.HasInitializationFailure, report.Disk.HasWriteFailure, report.Disk.HasRecordFailure = true, true, true
 		}
 		return
 	}
 	space := segments.GetSpace()
 	_, storedBytes := segments.GetUsage()
-	report.FreeBytes, report.StoredBytes, report.DiskFull = space.FreeBytes, uint64(storedBytes), space.FullError != nil
-	report.HasWriteFailure = segments.HasWriteFailure()
-	if report.DiskBlocked = errors.Is(space.FullError, vfs.ErrBlocked); report.DiskFull {
+	report.FreeBytes, report.StoredBytes = space.FreeBytes, uint64(storedBytes)
+	report.Disk.HasWriteFailure = segments.HasWriteFailure()
+	if space.FullError != nil {
+		report.Disk.HasBlockedWrite = errors.Is(space.FullError, vfs.ErrBlocked)
+		report.Disk.IsFull = !report.Disk.HasBlockedWrite
 		report.Problems = append(report.Problems, protocol.Problem{
 			Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: space.FullError.Error(), Time: space.FullSince,
 		})
 	}
-	if watchdog, isWatched := s.options.FS.(*vfs.Watchdog); isWatched && !report.DiskBlocked {
+	if watchdog, isWatched := s.options.FS.(*vfs.Watchdog); isWatched && !report.Disk.HasBlockedWrite {
 		if lastTime, isSlow := watchdog.GetSlowCallTime(); isSlow {
 			message := "the disk of " + s.options.Directory + " is slow, so uploads prefer other stores"
-			report.HasSlowDisk = true
-			report.Problems = append(report.Problems, protocol.Problem{Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: message, Time: lastTime})
+			report.Disk.IsSlow = true
+			report.Problems = append(report.Problems, protocol.Problem{
+				Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: message, Time: lastTime,
+			})
 		}
 	}
 }

@@ -46,7 +46,7 @@ func TestShardsAnswerForAllStoresAndAreNeverNeeded(t *testing.T) {
 		// waitForShards returns the number of stores whose shard is complete up to expected.
 		waitForShards := func(state protocol.NodeState, expected chain.Sequence) (count int) {
 			for _, s := range stores {
-				s.apply(&protocol.StoreCommand{Digests: computeDigests(source), Condition: &protocol.WatermarkReply{State: state}})
+				s.applyState(protocol.StoreState{Digests: computeDigests(source), Condition: &protocol.WatermarkReply{State: state}})
 			}
 			time.Sleep(5 * time.Second)
 			for _, s := range stores {

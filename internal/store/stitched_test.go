@@ -23,9 +23,9 @@ func newOtherChain(t testing.TB, segmentCount int) *segmenttest.Chain {
 // stitch marks the segments of ranges, which ascend, and reports the end of the last.
 func (s *testStore) stitch(source *segmenttest.Chain, ranges ...chain.Range) {
 	t, last := s.cluster.t, ranges[len(ranges)-1].Last
-	command := &protocol.StoreCommand{Digests: computeDigests(source)[:(last + 1).CheckpointIndex()]}
+	command := &protocol.StoreCommand{State: protocol.StoreState{Digests: computeDigests(source)[:(last + 1).CheckpointIndex()]}}
 	for _, ledgers := range ranges {
-		command.Stitched = append(command.Stitched, source.OpenSegment(t, ledgers).Info().Receipt.GetSegmentID())
+		command.State.Stitched = append(command.State.Stitched, source.OpenSegment(t, ledgers).Info().Receipt.GetSegmentID())
 	}
 	s.apply(command)
 	s.cluster.commitWatermark(newWatermark(source, last))
@@ -72,7 +72,7 @@ func testClientsReadNoUnmarkedSegment(t *testing.T) {
 	query := protocol.LedgerQuery{Segment: held.Info().Receipt.GetSegmentID(), Ledger: 80}
 	summary, err := held.ReadSummary(80)
 	requireNoError(t, err)
-	s.send(&protocol.StoreCommand{ReadLedgers: []protocol.LedgerQuery{query}})
+	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Reads: protocol.ReadRequests{Ledgers: []protocol.LedgerQuery{query}}}})
 	view := s.waitForView("it answers the leader's query", func(view *sessionView) bool { return len(view.ledgers) > 0 })
 	if expected := (protocol.LedgerHashes{Query: query, HeaderHash: other.GetLedger(80).Hash, RunningDigest: summary.RunningDigest}); view.ledgers[0] != expected {
 		t.Fatalf("hashes: expected %+v, actual %+v", expected, view.ledgers[0])
@@ -97,7 +97,7 @@ func TestRestartKeepsOnlyTheStitchedContent(t *testing.T) {
 			s.waitForDiskProblem("4 segment files of another node or chain")
 			if hasMarks {
 				s.waitForDiskProblem("the checkpoint digests")
-				s.send(&protocol.StoreCommand{Digests: computeDigests(source)[:2]})
+				s.sendState(protocol.StoreState{Digests: computeDigests(source)[:2]})
 			}
 			for _, ledgers := range ranges {
 				requireLedger(t, s, source, ledgers.Last)
@@ -114,7 +114,7 @@ func testVerificationFindsUnreadDamage(t *testing.T) {
 	ranges := []chain.Range{segmentSize.Range(0), segmentSize.Range(1)}
 	s := startStitchedStore(t, newChain(t, 2), ranges...)
 	flipBit(t, s.options.FS, s.listFiles("segments")[0], 100)
-	s.send(&protocol.StoreCommand{Verify: ranges})
+	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Reads: protocol.ReadRequests{Verify: ranges}}})
 	for _, result := range s.waitForView("both are verified", func(view *sessionView) bool { return len(view.verified) == 2 }).verified {
 		if result.IsIntact != (result.Range == ranges[1]) {
 			t.Errorf("expected only segment %s to be intact, actual %+v", ranges[1], result)

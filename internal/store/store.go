@@ -129,7 +129,7 @@ type server struct {
 	found           atomic.Pointer[clonesource.Directory]
 	// hasSetAside is true if found lacks a file of its directory.
 	hasSetAside atomic.Bool
-	// replicatedLedger is the latest protocol.StoreCommand.Replicated of the session.
+	// replicatedLedger is the latest protocol.StoreState.Replicated of the session.
 	replicatedLedger atomic.Uint32
 
 	// epoch is the highest that the store has seen committed since its start.

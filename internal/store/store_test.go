@@ -106,7 +106,7 @@ func testInventoryAfterRestart(t *testing.T) {
 	short := chain.Range{First: 130, Last: 140}
 	s.uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1), short, segmentSize.Range(3), segmentSize.Range(4), segmentSize.Range(5))
 	s.waitForView("every upload is reported", func(view *sessionView) bool { return len(view.receipts) == 6 })
-	s.send(&protocol.StoreCommand{Delete: []chain.Range{segmentSize.Range(5), {First: 130, Last: 131}}})
+	s.send(newDeleteCommand([]chain.Range{segmentSize.Range(5), {First: 130, Last: 131}}))
 	s.waitForSegments(segmentSize.Range(0), segmentSize.Range(1), short, segmentSize.Range(3), segmentSize.Range(4))
 	s.stitch(source, segmentSize.Range(0), segmentSize.Range(1), segmentSize.Range(3), segmentSize.Range(4))
 	s.stop()
@@ -135,7 +135,7 @@ func testCopyFallsBackToAnIntactSource(t *testing.T) {
 	stores[2].uploadRanges(source, ledgers)
 	flipBit(t, stores[1].options.FS, stores[1].listFiles("segments")[0], 5000)
 	request := protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{stores[0].Member, stores[1].Member, stores[2].Member}}
-	stores[3].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{request, request}})
+	stores[3].requestCopies(request, request)
 	stores[3].waitForSegments(ledgers)
 	stores[1].waitForDiskProblem("segment 1..63 is damaged")
 	stores[1].waitForSegments()
@@ -154,15 +154,15 @@ func testFullDiskIsReportedAndRecovers(t *testing.T) {
 	fileSystem.SetCapacity(0)
 	requireError(t, s.upload(source.WriteSegment(t, segmentSize.Range(1))), storeclient.ErrDiskFull)
 	s.waitForDiskProblem("no space left in /store")
-	s.waitForView("the disk is full", func(view *sessionView) bool { return view.lastReport.DiskFull })
+	s.waitForView("the disk is full", func(view *sessionView) bool { return view.lastReport.Disk.IsFull })
 	// The watermark and reads need no space.
-	s.apply(&protocol.StoreCommand{Digests: computeDigests(source)[:1]})
+	s.applyState(protocol.StoreState{Digests: computeDigests(source)[:1]})
 	s.cluster.commitWatermark(newWatermark(source, 63))
 	s.waitForRecord()
 	requireLedger(t, s, source, 63)
 
 	fileSystem.SetCapacity(1 << 30)
-	s.waitForView("the disk has space", func(view *sessionView) bool { return !view.lastReport.DiskFull })
+	s.waitForView("the disk has space", func(view *sessionView) bool { return !view.lastReport.Disk.IsFull })
 	s.uploadRanges(source, segmentSize.Range(1))
 	s.waitForSegments(segmentSize.Range(0), segmentSize.Range(1))
 }

@@ -42,7 +42,7 @@ func (s *Store) HasMarks(watermark chain.Sequence) bool {
 	return slices.ContainsFunc(s.unsentMarks, func(id chain.SegmentID) bool { return id.Range.Last <= watermark })
 }
 
-// TakeMarks returns the next protocol.StoreCommand.Stitched, of segments that end at or below watermark.
+// TakeMarks returns the next protocol.StoreState.Stitched, of segments that end at or below watermark.
 func (s *Store) TakeMarks(watermark chain.Sequence) (ids []chain.SegmentID) {
 	s.unsentMarks = slices.DeleteFunc(s.unsentMarks, func(id chain.SegmentID) bool {
 		isTaken := id.Range.Last <= watermark && len(ids) < protocol.MaxBatchItems

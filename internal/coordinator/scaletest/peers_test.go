@@ -214,7 +214,7 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 		report := &protocol.StoreReport{Hello: hello, DigestCount: s.digestCount, DigestChecksum: s.digestChecksum}
 		report.StoredBytes = uint64(len(s.indexes)) * segmentBytes
 		report.FreeBytes = diskBytes - report.StoredBytes
-		report.Ledgers, report.Prepared = answers, prepared
+		report.Reads.Ledgers, report.Prepared = answers, prepared
 		hello, answers, prepared = nil, nil, 0
 		for ; inventory != nil && sentCount < len(s.indexes) && len(report.Changes) < protocol.MaxBatchItems; sentCount++ {
 			if ledgers := segmentSize.Range(s.indexes[sentCount]); !isComplete && ledgers.Last < inventory.ReceiptsFrom {
@@ -239,22 +239,22 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 		ApplyCommand: func(_ context.Context, command *protocol.StoreCommand) error {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			added := command.Digests[min(len(command.Digests), s.digestCount-command.DigestStart):]
+			added := command.State.Digests[min(len(command.State.Digests), s.digestCount-command.State.DigestStart):]
 			s.digestCount += len(added)
 			s.digestChecksum += chain.ComputeDigestChecksum(added)
-			for _, id := range command.Stitched {
+			for _, id := range command.State.Stitched {
 				s.isMarked[id.Range] = true
 			}
-			if command.Inventory != nil {
-				inventory = command.Inventory
+			if command.Requests.Inventory != nil {
+				inventory = command.Requests.Inventory
 				s.notify()
 			}
-			for _, query := range command.ReadLedgers {
+			for _, query := range command.Requests.Reads.Ledgers {
 				answers = append(answers, protocol.LedgerHashes{Query: query, HeaderHash: computeHash(query.Ledger)})
 				s.notify()
 			}
-			if command.Prepare > 0 {
-				prepared = command.Prepare
+			if command.Requests.Prepare > 0 {
+				prepared = command.Requests.Prepare
 				s.notify()
 			}
 			return nil

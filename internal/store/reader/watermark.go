@@ -77,7 +77,7 @@ func (r *Reader) SetLeaderStores(stores []protocol.StoreInfo) {
 	r.updatePeers()
 }
 
-// SetCondition supplies protocol.StoreCommand.Condition.
+// SetCondition supplies protocol.StoreState.Condition.
 func (r *Reader) SetCondition(condition protocol.WatermarkReply) {
 	r.condition.Store(&leaderCondition{WatermarkReply: condition})
 }

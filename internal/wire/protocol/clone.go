@@ -74,7 +74,7 @@ type CloneReport struct {
 	Activity, FetchedBytes uint64
 }
 
-// RowCheck is the result for one segment of StoreCommand.CheckRows.
+// RowCheck is the result for one segment of ReadRequests.CheckRows.
 type RowCheck struct {
 	Segment chain.Range
 	Failure string // empty if no row is missing

@@ -26,7 +26,7 @@ type ReplicaGroup struct {
 	Weight int
 }
 
-// ListReplicaGroups returns the groups of the stores in StoreCommand.Stores or WorkerCommand.Stores.
+// ListReplicaGroups returns the groups of the stores in StoreState.Stores or WorkerCommand.Stores.
 func ListReplicaGroups(stores []StoreInfo) (groups []ReplicaGroup) {
 	for _, store := range stores {
 		for _, membership := range store.Groups {

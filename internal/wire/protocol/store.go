@@ -19,14 +19,14 @@ type StoreHello struct {
 // least every HeartbeatInterval, and at once when a segment or Prepared changes.
 type StoreReport struct {
 	Hello *StoreHello // in the first message of a session
-	// Prepared is the last StoreCommand.Prepare of this session that the store has applied, or 0 if that has not changed.
+	// Prepared is the last StoreRequests.Prepare of this session that the store has applied, or 0 if that has not changed.
 	Prepared chain.Sequence
 	// DigestCount is the number of checkpoint digests that the store holds.
 	DigestCount int
 	// DigestChecksum is their chain.ComputeDigestChecksum.
 	DigestChecksum uint64
 
-	// Digests, Held and Changes answer StoreCommand.Inventory, in as many messages as
+	// Digests, Held and Changes answer StoreRequests.Inventory, in as many messages as
 	// needed; InventoryComplete marks the last. Afterwards Changes reports each
 	// segment as soon as it is durable and searchable, or gone, in order.
 	Digests           DigestList // the store's checkpoint digests from Inventory.DigestsFrom on
@@ -37,36 +37,57 @@ type StoreReport struct {
 	Waits       StoreWaits
 	FreeBytes   uint64
 	StoredBytes uint64
-	DiskFull    bool // the store refuses uploads
-	DiskBlocked bool // it does so because the disk does not respond
-	// HasSlowDisk is true while writes complete, but only after the disk timeout, or each sync after half of it.
-	HasSlowDisk bool
-	// HasBlockedRead is true while a read of the disk does not return.
-	HasBlockedRead bool
-	// HasRecordFailure is true while the store cannot write its record.
-	HasRecordFailure bool
-	// HasInitializationFailure is true if a new store cannot initialize its directory. The session then has no inventory.
-	HasInitializationFailure bool
+	Disk        DiskHealth `json:",omitzero"`
 	// Peers is in the first message, and sent again when it changes.
-	Peers *PeerReport
-	// HasWriteFailure is true from a failed write until one succeeds. The store still attempts uploads and copies.
-	HasWriteFailure bool
-	Mirrors         []MirrorStats // of read-through fetches; sent when changed
-	Problems        []Problem     // errors that persist or are recent
+	Peers    *PeerReport
+	Mirrors  []MirrorStats // of read-through fetches; sent when changed
+	Problems []Problem     // errors that persist or are recent
 	// Conflicts reports uploads that were refused because the store holds
 	// different content for the same range.
 	Conflicts []chain.Range
 	// Found lists, before the inventory, the unproven segments that a new directory came with.
 	Found []chain.Receipt
-	// Copied reports each ended StoreCommand.Copy once, unless it was cancelled.
+	// Copied reports each ended CopyRequests.Start once, unless it was cancelled.
 	Copied []CopyResult
-	// Ledgers answers StoreCommand.ReadLedgers, as far as the store could read them.
+	// Reads answers StoreRequests.Reads.
+	Reads ReadResults `json:",omitzero"`
+}
+
+// DiskHealth lists the faults of a store's disk. The zero value is a healthy disk.
+type DiskHealth struct {
+	// IsFull is true while the store refuses uploads for lack of space.
+	IsFull bool
+	// HasBlockedWrite is true while the store refuses uploads because the disk does not respond. IsFull is then false.
+	HasBlockedWrite bool
+	// HasBlockedRead is true while a read of the disk does not return.
+	HasBlockedRead bool
+	// IsSlow is true while writes complete, but only after the disk timeout, or each sync after half of it.
+	IsSlow bool
+	// HasWriteFailure is true from a failed write until one succeeds. The store still attempts uploads and copies.
+	HasWriteFailure bool
+	// HasRecordFailure is true while the store cannot write its record.
+	HasRecordFailure bool
+	// HasInitializationFailure is true if a new store cannot initialize its directory. The session then has no inventory.
+	HasInitializationFailure bool
+}
+
+// RefusesUploads reports whether the store attempts no upload or copy.
+func (h DiskHealth) RefusesUploads() bool { return h.IsFull || h.HasBlockedWrite }
+
+// IsFailing reports whether the store may be unable to write even its marks, digests and record, for which a full disk has a reserve.
+func (h DiskHealth) IsFailing() bool {
+	return h.HasBlockedWrite || h.HasWriteFailure || h.HasRecordFailure
+}
+
+// ReadResults answers ReadRequests.
+type ReadResults struct {
+	// Ledgers answers ReadRequests.Ledgers, as far as the store could read them.
 	Ledgers []LedgerHashes `json:",omitempty"`
-	// Verified answers each StoreCommand.Verify once.
+	// Verified answers each ReadRequests.Verify once.
 	Verified []Verification `json:",omitempty"`
-	// RunningDigest answers StoreCommand.ReadDigest, if the store holds that ledger.
-	RunningDigest *RunningDigest
-	// CheckedRows answers StoreCommand.CheckRows, as far as the store could check them.
+	// RunningDigest answers ReadRequests.RunningDigest, if the store holds that ledger.
+	RunningDigest *RunningDigest `json:",omitempty"`
+	// CheckedRows answers ReadRequests.CheckRows, as far as the store could check them.
 	CheckedRows []RowCheck `json:",omitempty"`
 }
 
@@ -96,72 +117,6 @@ type SegmentChange struct {
 	IsMarked bool `json:",omitempty"`
 	// HasUnknownOrigin is true if its file has appeared in the store's directory without an upload or a copy.
 	HasUnknownOrigin bool `json:",omitempty"`
-}
-
-// StoreCommand is a message from the coordinator to a store. The store applies
-// the fields in the order in which they are declared.
-type StoreCommand struct {
-	// Epoch is that of the leader. The store ends the session if it has seen a higher one committed.
-	// It is 0 only in a heartbeat, which changes nothing.
-	Epoch uint64
-	// Settings and Stores are sent before Inventory and when they change.
-	// The identity of Settings is that of the committed record.
-	Settings *Settings
-	Stores   []StoreInfo
-	// Inventory is sent once in a session.
-	Inventory *InventoryRequest
-	// Digests[i] is the content digest at the checkpoint with index
-	// DigestStart+i. DigestStart is at most the store's DigestCount, and later ones are dropped.
-	// Digests need no fsync but must be checksummed; the coordinator resends what is lost.
-	// Only a few stores are sent a long backlog. The others fetch it from their peers once it is reported.
-	DigestStart int
-	Digests     DigestList
-	// Stitched names held segments that clients may read. None ends above the committed Record.Stitched.
-	Stitched []chain.SegmentID `json:",omitempty"`
-	// Prepare, unless it is 0, is a ledger up to which the leader has no more Digests and Stitched to send. The store
-	// answers with StoreReport.Prepared once it has written them. The leader then commits that ledger as the watermark.
-	Prepare chain.Sequence
-	// Condition is what GetWatermarkProcedure would reply. It is sent when it changes.
-	Condition *WatermarkReply
-	// CancelCopy abandons the copies of exactly these ranges.
-	CancelCopy []chain.Range
-	// Copy fetches segments from other stores. Those that have not begun end with the session.
-	Copy []CopyRequest
-	// Delete removes the segments with exactly these ranges.
-	Delete []chain.Range
-	// Replicated is a ledger up to which every segment is stitched and has all its replicas on connected stores. It may fall.
-	Replicated chain.Sequence
-	// SetAside is Delete for segments without a replacement. Their files are kept until Replicated has passed them.
-	SetAside []chain.Range
-	// Foreign is Delete for segments of another node or chain. Their files are never deleted.
-	Foreign []chain.Range `json:",omitempty"`
-	// ReadLedgers asks for hashes that no receipt has.
-	ReadLedgers []LedgerQuery `json:",omitempty"`
-	// Verify rereads the segments with exactly these ranges, before the copies that they replace are deleted.
-	Verify []chain.Range `json:",omitempty"`
-	// ReadDigest, unless it is 0, asks for the running digest of a ledger.
-	ReadDigest chain.Sequence
-	// CheckRows asks whether the first checkpoint of each segment has a row for every bucket that the node's previous state file lacks.
-	CheckRows []chain.Range `json:",omitempty"`
-	// Drained tells the store that it has left the membership and may be stopped.
-	Drained bool
-	// Waiting, if not empty, is why the store is not a member. It then receives nothing else.
-	Waiting string
-}
-
-// InventoryRequest asks a store for all its segments.
-type InventoryRequest struct {
-	// ReceiptsFrom starts an aligned range. Marked full segments below it are reported
-	// in Held; all other segments are reported with their receipts.
-	ReceiptsFrom chain.Sequence
-	// DigestsFrom is the index of the first checkpoint whose digest is requested.
-	DigestsFrom int
-}
-
-// CopyRequest tells a store to fetch a segment from one of Sources.
-type CopyRequest struct {
-	Range   chain.Range
-	Sources []Member
 }
 
 // CopyResult is the end of a CopyRequest.
