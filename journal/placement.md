@@ -130,3 +130,8 @@ Every change of a segment's group now marks it, and the scan of all segments is 
 
 `TestStoresAreAddedDrainedAndReplacedWithoutDowntime` lost its quorum in one run on a loaded machine. It had stopped a drained store once status omitted it, and then killed another. The drained one was still a voter, and the raft leader.
 Status omitted a store from the commit of its removal on, and a drain of a few small segments can end before the votes have moved. It now lists a connected store as draining until it is in neither list of voters.
+
+## The pace of moves
+
+Segments move to all receivers at once, and during a sync with a sixth of the concurrency. After the sync's last upload, no move starts until its segments have their replicas.
+They also leave a store that has less than a ninth of its space free, for those with over a fifth.
