@@ -35,3 +35,12 @@ In a one-machine sync of `public`, the slowest live ledger was durable after 3 t
 So the slow ledgers are those that close while the follower catches up, and none waits behind bulk uploads. Two things changed: until two closes are known, polls are
 250 ms apart instead of up to 1 s, and a page is decoded in 13 ms instead of 45. In one further run the catch-up took 5.4 s, which still misses the goal, and later ledgers 0.2 to 0.3 s.
 Taking its checkpoints from the mirrors was not built: from protocol 20 the follower needs the endpoint's meta anyway.
+
+## Rules for unusual endpoints
+
+- An endpoint with a data lake serves more than the window that it states, so an internal error below that window is retried.
+- An endpoint's passphrase is checked at its first use, and whenever its newest ledger moves by more than 64.
+- When the leader discards a false tip, it keeps the hashes up to the last checkpoint that a mirror has confirmed. Above the tip, anchored ledgers come from the mirrors.
+- Without an endpoint or `--network-passphrase`, the hash of an anchored transaction or of ledger 1 proves a state file's passphrase. If no source has results, that reads every header file below the lowest trusted hash first.
+  If one of those is missing, the signatures of an anchored checkpoint prove it.
+- Of the 64 trusted hashes that a restart compares with stored ledgers, single hashes are chosen before runs of consecutive checkpoints.

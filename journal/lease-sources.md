@@ -101,3 +101,8 @@ These remain:
 | A clone is its own kind of lease | It runs three to a core, in the order of its largest buckets, and needs no snapshot. As a path inside a chunk it would lose that order, which sets its time |
 | The leader of a new node may lack an identity | It must report why the passphrase is unknown, accept `mirror add`, and hear the stores that have found segments. A stage before the leader would need its own status, sessions and settings |
 | Buckets, results and pending merges do not go through `readSources`, and the cap on the endpoint is for each worker | Not attempted |
+
+## Limits and timeouts of the other sources
+
+A source that answers while an earlier one is silent is asked at once for the next 20 s. Each worker reads at most two checkpoints at once from the network, and two from each meta source.
+The network may take 60 s for its first byte, but a failure of it or of the stores is not waited out.

@@ -65,3 +65,11 @@ and a false one that the next ledger commits halted the node as `diverged`. `Tes
 - State files that an earlier release had already replayed from such a clone keep the false merge, for at most the 524,288 ledgers until its commit. They are not cloned, so no store proves them. `scan` of the node's `/archive` finds them.
 - `scan` cannot prove levels 2 and 3 exactly. The next ledger commits both, and by the next checkpoint their superseded entries are merged away, so only that ledger's header covers them, and that needs execution.
   `TestFalseOutputThatPassesIsCountedAsInexact` removes each entry of each output in turn: the result is refuted or counted, never exact. The report's last line says "Not proven".
+
+## Which check `scan` applies
+
+| Pending merge | Check |
+|---|---|
+| Into level 4 or deeper, and committed within the scan | The state file after the commit has that bucket |
+| Into level 1, or into level 4 or deeper and begun within the scan | The merge is run again |
+| Any other | The output has exactly the entries of its inputs, less those that a newer level supersedes |

@@ -75,3 +75,9 @@ a responsive one competes with it. Holding the good mirror back removed that.
 The original's failure was in the simulated mirror, which compressed its 16 MiB bomb during the first requests, so the
 fault that fired was silence. Under the race detector the original `gzip_bomb` case failed 2 of 3 runs, and 0 of 12 once
 the bomb was built at start-up (measured). The original is restored unchanged beside the gated form.
+
+## The limits of a hedge
+
+A hedge ends after 32 KiB unless it is ahead or faster. It goes to the same mirror only if the first request is silent, alone, or four times slower than that mirror's other transfers.
+Once duplicates exceed 4% of the verified bytes, the delay is four times longer. Each hedge doubles the file's time to the next, up to 10 s. Of a bucket, only the piece that is read next gets one.
+A race that a demoted mirror wins counts as a success.

@@ -66,3 +66,7 @@ another mirror has the file. The first test of pieces still fetched 3 MiB too mu
 | The other tests of `failover_test.go` and `bucket_guard_test.go` | | Unchanged, in `slow_mirror_test.go` and `padding_test.go` |
 
 `race_test.go` adds bad copies of a fast mirror, a failing primary, a failing disk, repaired files, the limit, and the bound of two transfers.
+
+## The limits of a race
+
+At most two transfers of a file run. If the primary fails, the rival continues in its place. Above 32 MiB the other sources are asked for a bucket's size, also those that lacked the file or had a bad copy.
