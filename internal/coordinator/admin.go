@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
 
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/coordinator/nodesettings"
+	"ledgersync/internal/coordinator/sourceuse"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -58,7 +62,7 @@ func (l *leader) checkVotersCanWrite() error {
 	defer l.mutex.Unlock()
 	var failing []string
 	for _, voter := range status.Voters {
-		name, isStore := strings.CutPrefix(voter, storePrefix)
+		name, isStore := strings.CutPrefix(voter, sourceuse.StorePrefix)
 		hasProblem := slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.HasPrefix(problem, voter+" ") })
 		if store := l.stores.members[name]; hasProblem || isStore && store != nil && store.HasFailingDisk {
 			failing = append(failing, voter)
@@ -86,8 +90,8 @@ func (l *leader) planChange(request *protocol.AdminRequest) (recordChange, error
 		return nil, newRefusal("%v", err)
 	}
 	return func(record *protocol.Record) error {
-		replaceSettings(record, settings)
-		if !haveEqualValues(record.Settings, settings) {
+		nodesettings.Replace(record, settings)
+		if !nodesettings.HaveEqualValues(record.Settings, settings) {
 			return errSettingsChanged
 		}
 		return nil
@@ -101,7 +105,7 @@ func (l *leader) planSettings(request *protocol.AdminRequest) (protocol.NodeSett
 	if changesValues && l.options.isRunBySync() {
 		return previous, fmt.Errorf("%s takes these settings from its flags; restart it, or the sync command, with the new ones", l.options.Name)
 	}
-	settings, err := changeSettings(previous, l.options.getSettings(), request, countActiveStores(l.record))
+	settings, err := nodesettings.Change(previous, l.options.getSettings(), request, nodesettings.CountActiveStores(l.record))
 	if err != nil {
 		return previous, err
 	}
@@ -110,5 +114,30 @@ func (l *leader) planSettings(request *protocol.AdminRequest) (protocol.NodeSett
 			return previous, fmt.Errorf("replicas=%d would stop the watermark: %w", settings.Replicas, err)
 		}
 	}
-	return settings, checkMetaSourceRemains(l.identity.Engine, l.condition.state == protocol.StateHalted, &previous, &settings)
+	return settings, nodesettings.CheckMetaSourceRemains(l.identity.Engine, l.condition.State == protocol.StateHalted, &previous, &settings)
+}
+
+// seedSettings commits the configuration as the settings of a new node, or of one whose settings precede
+// Options.MinSettingsRevision. A node without an identity counts as new until a command changes
+// its settings, so that a correction of the configuration can end a failed first start.
+func (s *server) seedSettings(ctx context.Context, term *consensus.Term, record *protocol.Record) error {
+	stored := record.Settings
+	isNew := stored.Revision == 0 || stored.Revision == 1 && record.Identity == protocol.Identity{}
+	if !isNew && stored.Revision >= s.options.MinSettingsRevision {
+		for _, difference := range nodesettings.ListDifferences(&stored, s.options.getConfiguration()) {
+			slog.Warn("the node keeps its settings until 'ledgersync settings apply'", "difference", difference)
+		}
+		return nil
+	}
+	seeded := nodesettings.Seed(record, s.options.getConfiguration())
+	if err := nodesettings.CheckSize(&seeded, &stored); err != nil {
+		return &FlagError{newRefusal("with the configured sources, %v; configure fewer or shorter URLs", err)}
+	}
+	_, err := term.Update(ctx, func(record *protocol.Record) error {
+		if record.Settings.Revision == stored.Revision {
+			record.Settings = seeded
+		}
+		return nil
+	})
+	return err
 }

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"ledgersync/internal/coordinator/nodesettings"
 	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -37,19 +37,19 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 	}
 	audit.Provenance = l.listProvenance(math.MaxInt)
 	if l.network != nil {
-		audit.Trust.NetworkURL = l.network.client.String()
+		audit.Trust.NetworkURL = l.network.Client.String()
 	}
 	highest := &audit.Trust.HighestAnchor
 	highest.Ledger = l.prefix.anchors.GetHighest()
 	highest.Hash, _ = l.prefix.anchors.GetHash(highest.Ledger)
 
 	mirrors := slices.Clone(l.nodeSettings.Mirrors)
-	for _, url := range slices.Sorted(maps.Keys(l.mirrorUse.totals)) {
-		if len(withoutMirror(mirrors, url)) == len(mirrors) {
+	for _, url := range l.sourceUse.ListNames() {
+		if len(nodesettings.WithoutMirror(mirrors, url)) == len(mirrors) {
 			mirrors = append(mirrors, protocol.MirrorConfig{URL: url})
 		}
 	}
-	for _, mirror := range l.mirrorUse.listStatus(mirrors) {
+	for _, mirror := range l.sourceUse.ListStatus(mirrors) {
 		audit.Mirrors = append(audit.Mirrors, mirror.MirrorStats)
 		audit.MirrorBytesFetched += mirror.BytesFetched
 		audit.Retries.TransientErrors += mirror.TransientErrors

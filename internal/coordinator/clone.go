@@ -8,6 +8,8 @@ import (
 
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/problemlog"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/trust"
@@ -23,9 +25,6 @@ type cloneState struct {
 	isActive bool
 	// isFollowing is true while that is for a source which is still syncing.
 	isFollowing bool
-	// bytesPerSecond is smoothed, as of measuredBytes.
-	bytesPerSecond float64
-	measuredBytes  uint64
 	// startTime is that of the first plan. digestRequestTime is that of the latest request for a running digest of a found segment.
 	startTime, digestRequestTime time.Time
 }
@@ -42,7 +41,7 @@ func (l *leader) exceedsFollower() bool {
 		return true
 	}
 	if l.network != nil {
-		return l.getTarget() > stitched+chain.Sequence(l.prefix.size) || l.condition.isBlocked && l.mayNeedCloneInput()
+		return l.getTarget() > stitched+chain.Sequence(l.prefix.size) || l.condition.IsBlocked && l.mayNeedCloneInput()
 	}
 	return l.getTarget() > stitched
 }
@@ -158,7 +157,7 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 	if c.monitor == nil {
 		options := clonesource.MonitorOptions{URLs: l.options.CloneSources, Identity: l.identity, ContentDigest: l.options.ContentDigest, Notify: l.wakeStep.Notify}
 		if l.network != nil {
-			options.GetAnchor = l.network.client.GetAnchor
+			options.GetAnchor = l.network.Client.GetAnchor
 		}
 		if c.monitor, err = clonesource.StartMonitor(l.ctx, &l.background, options); err != nil {
 			return false, &ConfigurationError{err}
@@ -208,7 +207,7 @@ func (h *hub) hasOnlyBackups() bool {
 func (l *leader) updateFoundSegments(now time.Time) (isWaiting bool) {
 	c, planner := &l.clone, l.prefix.clones
 	needsDigest := planner.NeedsFoundDigest(l.storeList)
-	if needsDigest && now.Sub(c.digestRequestTime) > replyTimeout && l.stores.requestRunningDigest(l.options.ContentDigest.Ledger) {
+	if needsDigest && now.Sub(c.digestRequestTime) > timers.ReplyTimeout && l.stores.requestRunningDigest(l.options.ContentDigest.Ledger) {
 		c.digestRequestTime = now
 	}
 	c.startTime = cmp.Or(c.startTime, now)
@@ -217,7 +216,7 @@ func (l *leader) updateFoundSegments(now time.Time) (isWaiting bool) {
 	}
 	if err := planner.CheckFoundDigests(); err != nil {
 		message := fmt.Sprintf("the segments found in the data directories are not cloned, since --content-digest does not prove them: %v", err)
-		l.problems.add(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message}, func() bool { return !planner.NeedsDigests() })
+		l.problems.Add(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message}, func() bool { return !planner.NeedsDigests() })
 	}
 	return false
 }
@@ -260,7 +259,8 @@ func (l *leader) addProvenAnchors(anchors []chain.Anchor) error {
 
 // addCloneProblem lists a source's failure until the node no longer needs a clone.
 func (l *leader) addCloneProblem(now time.Time, message string, ledgers *chain.Range) {
-	l.problems.add(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message, Range: ledgers}, func() bool { return !l.needsClone() })
+	l.problems.Add(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message, Range: ledgers},
+		func() bool { return !l.needsClone() })
 }
 
 // selectMirrors leaves out the clone sources' header files once they are not needed or while they are incomplete, unless there is no other mirror.
@@ -333,8 +333,9 @@ func (l *leader) listUploads(now time.Time) []chain.Range {
 // applyCloneFields records what a report of the named store has for the clone.
 func (s *storeSet) applyCloneFields(store string, report *protocol.StoreReport) {
 	if count := s.prefix.clones.AddFound(store, report.Found); count > 0 {
-		s.problems.add(time.Now(), protocol.Problem{Party: protocol.PartyCloneSource, Source: store, Message: fmt.Sprintf(
-			"%d segments found in the directory of %s are not used: they are longer than this node's --segment-ledgers, %d", count, store, s.prefix.size)}, isAlwaysResolved)
+		s.problems.Add(time.Now(), protocol.Problem{Party: protocol.PartyCloneSource, Source: store, Message: fmt.Sprintf(
+			"%d segments found in the directory of %s are not used: they are longer than this node's --segment-ledgers, %d", count, store,
+			s.prefix.size)}, problemlog.IsAlwaysResolved)
 	}
 	if report.InventoryComplete { // The store may have lost segments, and the next step counts again.
 		s.prefix.replicatedLedger = 0

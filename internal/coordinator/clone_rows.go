@@ -8,6 +8,7 @@ import (
 
 	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/coordinator/stitcher"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -16,7 +17,7 @@ const (
 	// rowCheckWindow is how many aligned ranges beyond the stitched ones are checked at once.
 	rowCheckWindow = 512
 	// rowCheckTimeout is when a check without a result is requested again.
-	rowCheckTimeout = 2 * replyTimeout
+	rowCheckTimeout = 2 * timers.ReplyTimeout
 )
 
 // rowChecks holds a segment whose pending merges an earlier release cloned without a proof back, until a store has compared its rows

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/cloning"
-	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/coordinator/networktip"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
@@ -156,25 +156,10 @@ func TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip(t *testi
 	})
 }
 
-// A backup never publishes the missing file, so PublishGrace must not delay the polling of the clone sources.
-func TestBlockThatIsNotDueNeedsTheCloneSourcesOnlyIfAllMirrorsAreBackups(t *testing.T) {
-	for _, hasOnlyBackups := range []bool{true, false} {
-		now, c := time.Unix(1e9, 0), condition{}
-		file := &protocol.FileFailure{Range: chain.Range{First: 512, Last: 575}, Answers: []protocol.MirrorAnswer{{Kind: protocol.AnswerMissing}}}
-		c.update(now, &conditionInput{
-			settings: &protocol.NodeSettings{PublishGrace: DefaultPublishGrace}, reported: 709, target: 720, hasOnlyBackups: hasOnlyBackups,
-			blocks: []scheduler.Block{{Cause: protocol.OutcomeNoGoodCopy, Boundary: 709, File: file, Since: now}},
-		})
-		if halt := c.getHalt(709); c.isBlocked != hasOnlyBackups || halt != nil {
-			t.Errorf("hasOnlyBackups=%t: expected isBlocked %[1]t and no halt, actual %t and %+v", hasOnlyBackups, c.isBlocked, halt)
-		}
-	}
-}
-
 // The first follower reads the header files of its segment, for which the other mirror may be unavailable.
 func TestCloneSourceRemainsAMirrorUntilThePlannerReleasesIt(t *testing.T) {
 	mirrors := []protocol.MirrorConfig{{URL: "file:///mirror"}, {URL: "file:///backup", IsCloneSource: true}}
-	l := &leader{server: new(server), hub: new(hub), prefix: newTestPrefix(), network: new(networkMonitor)}
+	l := &leader{server: new(server), hub: new(hub), prefix: newTestPrefix(), network: new(networktip.Monitor)}
 	l.identity, l.options.CloneSources = testIdentity, []string{"file:///backup"}
 	l.prefix.floor.Ledger = 100
 	l.prefix.clones.SetSources([]protocol.CloneSource{{URL: "file:///backup", End: l.prefix.getStitchedLedger()}}, nil)

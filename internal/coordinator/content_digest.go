@@ -7,6 +7,7 @@ import (
 
 	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -30,11 +31,11 @@ func (c *digestCheck) describeMismatch() string {
 }
 
 // listBlocks returns the halt at the watermark floor, if the digests differ.
-func (c *digestCheck) listBlocks(floor chain.Sequence) []scheduler.Block {
+func (c *digestCheck) listBlocks(floor chain.Sequence) []scheduler.BlockedRange {
 	if c.actual.IsZero() || c.actual == c.expected.Hash {
 		return nil
 	}
-	return []scheduler.Block{{Cause: protocol.OutcomeOtherDigest, Boundary: floor, Message: c.describeMismatch(), Since: c.knownTime}}
+	return []scheduler.BlockedRange{{Cause: protocol.OutcomeOtherDigest, Boundary: floor, Message: c.describeMismatch(), Since: c.knownTime}}
 }
 
 // checkContentDigest finds the node's content digest at the configured ledger, once that is stitched.
@@ -51,7 +52,7 @@ func (l *leader) checkContentDigest(now time.Time) error {
 	case ledger == stitched.Ledger && ledger == l.getTarget() && l.network == nil:
 		c.actual = stitched.ContentDigest
 	default:
-		if now.Sub(c.requestTime) > replyTimeout && l.stores.requestRunningDigest(ledger) {
+		if now.Sub(c.requestTime) > timers.ReplyTimeout && l.stores.requestRunningDigest(ledger) {
 			c.requestTime = now
 		}
 		return nil

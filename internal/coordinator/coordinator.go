@@ -17,6 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/consensus"
+	"ledgersync/internal/coordinator/networktip"
+	"ledgersync/internal/coordinator/survey"
 	"ledgersync/internal/migration"
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/replication"
@@ -31,8 +33,8 @@ type server struct {
 	options Options
 	member  *consensus.Member
 	replica *replication.Replica
-	survey  *surveyor
-	relays  *networkRelays
+	survey  *survey.Survey
+	relays  *networktip.Relays
 	metrics metrics
 	// stop ends Run with an error that a new leadership cannot fix.
 	stop context.CancelCauseFunc
@@ -81,7 +83,7 @@ func Run(ctx context.Context, options Options) error {
 
 func runServer(parent context.Context, options Options) error {
 	defer options.Listener.Close()
-	survey, err := newSurveyor(options)
+	chainSurvey, err := survey.New(options.getSurveyOptions())
 	if err != nil {
 		return err
 	}
@@ -97,7 +99,7 @@ func runServer(parent context.Context, options Options) error {
 
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
-	s := &server{options: options, survey: survey, stop: stop, elected: make(chan struct{}), quorumLossTime: time.Now()}
+	s := &server{options: options, survey: chainSurvey, stop: stop, elected: make(chan struct{}), quorumLossTime: time.Now()}
 	s.member = consensus.New(consensus.Options{
 		NodeID: options.NodeID, Role: consensus.RoleCoordinator, Name: options.Name, Address: options.Address, Zone: options.Zone,
 		Coordinators: options.Coordinators, StoreNames: options.StoreNames,
@@ -108,11 +110,11 @@ func runServer(parent context.Context, options Options) error {
 		Zone: options.Zone,
 	})
 	s.metrics = newMetrics(s)
-	s.relays = newNetworkRelays(options.Credentials, options.listOtherCoordinators())
-	defer s.relays.closeConnections()
+	s.relays = networktip.NewRelays(options.Credentials, options.listOtherCoordinators())
+	defer s.relays.CloseConnections()
 
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { survey.run(groupContext); return nil })
+	group.Go(func() error { chainSurvey.Run(groupContext); return nil })
 	group.Go(func() error {
 		return transport.Serve(groupContext, options.Listener, options.Credentials, s.newHandler(), workerProcedures...)
 	})
@@ -210,7 +212,7 @@ var workerProcedures = []string{transport.AwaitLeadershipProcedure, protocol.Wor
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.member.RegisterHandler(mux)
-	s.relays.registerHandler(mux)
+	s.relays.RegisterHandler(mux)
 	transport.HandleAwaitLeadership(mux, s.awaitLeadership)
 	transport.HandleCall(mux, protocol.RemoveLostProcedure, s.removeLostMember)
 	handleSession(s, mux, protocol.WorkerSessionProcedure, func(l *leader) workerSessionFunc { return l.workers.runSession })

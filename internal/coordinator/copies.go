@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/problemlog"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -92,9 +93,9 @@ func (p *prefix) addCopy(now time.Time, store *inventory.Store, change protocol.
 // setAsideUnknown keeps the files that have appeared in an aligned range from extending the prefix.
 func (p *prefix) setAsideUnknown(now time.Time, index int) {
 	if len(p.table.SetAsideUnknown(index, p.getStitchedLedger())) > 0 {
-		p.problems.add(now, protocol.Problem{
+		p.problems.Add(now, protocol.Problem{
 			Party: protocol.PartyLocalDisk, Message: "a store has segment files above the watermark that it has no record of receiving; they move to its directory found/",
-		}, isAlwaysResolved)
+		}, problemlog.IsAlwaysResolved)
 	}
 }
 

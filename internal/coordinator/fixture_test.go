@@ -18,7 +18,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"ledgersync/internal/engine"
+	"ledgersync/internal/coordinator/chaintest"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/platform/dial"
 	"ledgersync/internal/platform/memnet"
 	"ledgersync/internal/stellar/chain"
@@ -30,20 +31,30 @@ import (
 )
 
 const (
-	testSegmentSize  = chain.SegmentSize(64)
+	testSegmentSize  = chaintest.SegmentSize
 	testSegmentCount = 8
 	// testTimeout only bounds a test that has already failed.
 	testTimeout = time.Minute
 	// quietDuration is how long a test watches for something that must not happen.
 	quietDuration = 500 * time.Millisecond
 	// lateDuration outlasts every grace period of a leader.
-	lateDuration = absenceDelay + time.Second
+	lateDuration = timers.AbsenceDelay + time.Second
 
 	testPort      = 1
 	testDirectory = "/data"
 )
 
-var testIdentity = protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: engine.NameReplay, Passphrase: "test", SegmentSize: testSegmentSize}
+var (
+	testIdentity     = chaintest.Identity
+	newBoundary      = chaintest.NewBoundary
+	newReceipt       = chaintest.NewReceipt
+	newRunningDigest = chaintest.NewRunningDigest
+	newForkedReceipt = chaintest.NewForkedReceipt
+	listReceipts     = chaintest.ListReceipts
+	newTrueAnchor    = chaintest.NewTrueAnchor
+	newFalseAnchor   = chaintest.NewFalseAnchor
+	newTipHandler    = chaintest.NewTipHandler
+)
 
 func TestMain(m *testing.M) {
 	if os.Getenv("LEDGERSYNC_TEST_LOG") == "" {
@@ -57,45 +68,6 @@ func requireNoError(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-func newBoundary(ledger chain.Sequence) chain.Boundary {
-	if ledger == 0 {
-		return chain.Boundary{}
-	}
-	return chain.Boundary{HeaderHash: chain.Hash{1, byte(ledger), byte(ledger >> 8)}, StateHash: chain.Hash{2, byte(ledger), byte(ledger >> 8)}}
-}
-
-// newReceipt returns the receipt of ledgers within one checkpoint.
-func newReceipt(first, last chain.Sequence) *chain.Receipt {
-	return newForkedReceipt(first, last, 0)
-}
-
-// newRunningDigest returns the running digest of ledger if the ledgers from forkLedger on have other meta. 0 means no fork.
-func newRunningDigest(ledger, forkLedger chain.Sequence) chain.Hash {
-	if ledger < forkLedger {
-		forkLedger = 0
-	}
-	return chain.Hash{3, byte(ledger), byte(ledger >> 8), byte(forkLedger), byte(forkLedger >> 8)}
-}
-
-func newForkedReceipt(first, last, forkLedger chain.Sequence) *chain.Receipt {
-	receipt := &chain.Receipt{
-		Range: chain.Range{First: first, Last: last}, Start: newBoundary(first - 1), End: newBoundary(last),
-		CheckpointDigests: []chain.Hash{newRunningDigest(last, forkLedger)},
-	}
-	if first != first.CheckpointRange().First {
-		receipt.PreviousDigest = newRunningDigest(first-1, forkLedger)
-	}
-	return receipt
-}
-
-// listReceipts returns the receipts of the full segments with the indexes first to last.
-func listReceipts(first, last int) (receipts []*chain.Receipt) {
-	for index := first; index <= last; index++ {
-		receipts = append(receipts, newReceipt(testSegmentSize.Range(index).First, testSegmentSize.Range(index).Last))
-	}
-	return receipts
 }
 
 // startTask runs task until the returned function is called or the test ends. That function returns the error of task.

@@ -41,8 +41,8 @@ func (l *leader) isIdentityFound() bool {
 
 // updateIdentity searches for what the record, the configuration and the stores have not given.
 func (l *leader) updateIdentity() error {
-	if isClosed(l.survey.done) && l.survey.intervalError != nil && l.prefix.floor.Ledger == 0 {
-		return &ConfigurationError{l.survey.intervalError}
+	if err := l.survey.GetIntervalError(); err != nil && l.prefix.floor.Ledger == 0 {
+		return &ConfigurationError{err}
 	}
 	// A store that has lost only its record still knows the identity.
 	if !l.hasIdentity() && !l.isWorking {
@@ -60,7 +60,7 @@ func (l *leader) updateIdentity() error {
 		return nil
 	}
 	if l.network != nil {
-		l.network.client.RequirePassphrase(l.identity.Passphrase)
+		l.network.Client.RequirePassphrase(l.identity.Passphrase)
 	}
 	if l.identity.SegmentSize == 0 {
 		return nil
@@ -83,15 +83,13 @@ func (l *leader) updateSearch() discovery.Outcome {
 	for _, session := range l.stores.sessions {
 		input.StoreAddresses = append(input.StoreAddresses, session.address.Address)
 	}
-	if isClosed(l.survey.done) {
-		input.VerifiedCheckpoint = l.survey.findVerifiedCheckpoint(&l.survey.anchors)
-	}
+	input.VerifiedCheckpoint = l.survey.FindTrustedCheckpoint()
 	if l.search == nil {
 		options := &l.options
 		l.search = discovery.Start(l.ctx, &l.background, discovery.Options{
 			Passphrase: l.identity.Passphrase, SegmentSize: cmp.Or(l.identity.SegmentSize, options.SourceSegmentSize),
 			TrustedHashes: options.TrustedHashes, CloneSources: options.CloneSources, Directory: options.Directory,
-			Credentials: options.Credentials, Pool: l.survey.pool, Relays: l.relays.relays, Changed: l.wakeStep,
+			Credentials: options.Credentials, Pool: l.survey.GetPool(), Relays: l.relays.List(), Changed: l.wakeStep,
 		}, input)
 	}
 	return l.search.Update(input)

@@ -5,11 +5,20 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/cloning"
+	"ledgersync/internal/coordinator/condition"
 	"ledgersync/internal/coordinator/discovery"
+	"ledgersync/internal/coordinator/networktip"
+	"ledgersync/internal/coordinator/nodesettings"
+	"ledgersync/internal/coordinator/problemlog"
+	"ledgersync/internal/coordinator/progress"
+	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/coordinator/sourceuse"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/replication"
@@ -41,7 +50,7 @@ type leader struct {
 	stores   *storeSet
 	replicas *replicaSet
 	workers  *workerSet
-	network  *networkMonitor // nil without a trusted network
+	network  *networktip.Monitor // nil without a trusted network
 	// search is nil unless a new node lacks a part of its identity. identityFailure is from its last outcome.
 	search          *discovery.Search
 	identityFailure discovery.Failure
@@ -49,9 +58,9 @@ type leader struct {
 	// nodeSettings is the record's settings, with estimated replicas if it has none.
 	nodeSettings   protocol.NodeSettings
 	unsavedAnchors []chain.Anchor
-	tip            tipView
+	tip            networktip.View
 	trust          networkTrust
-	absences       absenceSet
+	absences       problemlog.Absences
 	// reported may be given to clients while isReportable is true. reportable is closed meanwhile.
 	reported     chain.Watermark
 	isReportable bool
@@ -63,14 +72,15 @@ type leader struct {
 	shortageTime time.Time
 	// settlingTime is when protocol.Record.Stitched was last proposed.
 	settlingTime time.Time
-	// shareTime is when the sources' caps were last divided.
-	shareTime time.Time
+	// inputEstimate is set in background, once isSizingInput is true, if the mirrors state their sizes.
+	inputEstimate atomic.Pointer[scheduler.Estimate]
+	isSizingInput bool
 
 	clone     cloneState
-	condition condition
-	progress  progressMeter
+	condition condition.Tracker
+	progress  progress.Meter
 	summary   summaryState
-	timeline  timeline
+	timeline  progress.Timeline
 }
 
 // newLeader builds the state of a leadership from the record and from this coordinator's replica.
@@ -145,11 +155,11 @@ func (l *leader) run() error {
 	defer l.background.Wait()
 	defer l.startOwnReplica()()
 	l.background.Go(func() { l.end(l.runCommits(l.termContext)) })
-	ticker := time.NewTicker(tickInterval)
+	ticker := time.NewTicker(timers.TickInterval)
 	defer ticker.Stop()
-	surveyDone := l.survey.done
+	surveyDone := l.survey.GetDone()
 	for {
-		time.Sleep(min(idleFactor*l.runStep(), tickInterval))
+		time.Sleep(min(idleFactor*l.runStep(), timers.TickInterval))
 		select {
 		case <-l.ctx.Done():
 			return context.Cause(l.ctx)
@@ -175,7 +185,7 @@ func (l *leader) startOwnReplica() (stop func()) {
 		close(stopping)
 		select {
 		case <-done:
-		case <-time.After(replyTimeout):
+		case <-time.After(timers.ReplyTimeout):
 		}
 	}
 }
@@ -209,7 +219,7 @@ func (l *leader) step(now time.Time) error {
 	l.updateSettings(now)
 	if l.isWorking && l.hasIdentity() {
 		l.prefix.table.KeepSurplus(!l.areSettingsCommitted())
-		l.stores.executeRepairs(now, l.listUploads(now), l.workers.isScheduling && !l.condition.hasWork)
+		l.stores.executeRepairs(now, l.listUploads(now), l.workers.isScheduling && !l.condition.HasWork)
 		if err := l.scheduleWorkers(now); err != nil {
 			return err
 		}
@@ -245,20 +255,24 @@ func (l *leader) updateNodeSettings() (err error) {
 		l.nodeSettings.Replicas = l.estimateReplicas()
 	}
 	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)
-	if l.network != nil && !slices.Equal(l.network.urls, l.nodeSettings.NetworkURLs) {
-		l.network.stop()
+	if l.network != nil && !slices.Equal(l.network.Urls, l.nodeSettings.NetworkURLs) {
+		l.network.Stop()
 		l.network = nil
-		l.tip = tipView{}
+		l.tip = networktip.View{}
 	}
 	if l.network == nil && len(l.nodeSettings.NetworkURLs) > 0 {
-		l.network, err = startNetworkMonitor(l.ctx, &l.background, l.relays, l.nodeSettings.NetworkURLs, l.identity.Passphrase, l.wakeStep)
+		l.network, err = networktip.StartMonitor(l.ctx, &l.background, l.relays, l.nodeSettings.NetworkURLs, l.identity.Passphrase, l.wakeStep)
 	}
-	return err
+	if err != nil {
+		return &ConfigurationError{err}
+	}
+	return nil
 }
 
 // estimateReplicas is for a migrated node without that setting. It counts the copies, since a lower configured count would delete some.
 func (l *leader) estimateReplicas() int {
-	return max(cmp.Or(l.options.Replicas, getDefaultReplicas(l.record)), l.prefix.table.EstimateReplicas(l.record.Watermark.Ledger))
+	return max(cmp.Or(l.options.Replicas, nodesettings.GetDefaultReplicas(l.record)),
+		l.prefix.table.EstimateReplicas(l.record.Watermark.Ledger))
 }
 
 // areSettingsCommitted is false while the node may have more replicas than this leader knows.
@@ -268,9 +282,9 @@ func (l *leader) areSettingsCommitted() bool { return l.record.Settings.Replicas
 func (l *leader) updateTip(now time.Time) error {
 	isFollowing := l.network != nil && l.anchorTip(now)
 	l.workers.scheduler.SetFollowing(isFollowing)
-	l.workers.scheduler.SetNetworkDown(isFollowing && now.Sub(cmp.Or(l.tip.answerTime, l.startTime)) > l.tip.getDownDelay())
+	l.workers.scheduler.SetNetworkDown(isFollowing && now.Sub(cmp.Or(l.tip.AnswerTime, l.startTime)) > l.tip.GetDownDelay())
 	if engine.ComputesState(l.identity.Engine) {
-		l.workers.scheduler.SetTip(l.tip.latest.Ledger)
+		l.workers.scheduler.SetTip(l.tip.Latest.Ledger)
 	}
 	return l.checkTrust(now)
 }
@@ -313,11 +327,11 @@ func (l *leader) updateReported() {
 func (l *leader) scheduleWorkers(now time.Time) error {
 	if !l.workers.isScheduling {
 		isAdopting := !l.isNewNode && l.workers.isAdopting(now, !l.followsOtherLeader)
-		awaitsTip := l.network != nil && !l.tip.wasPolled
-		if isAdopting || awaitsTip || !isClosed(l.survey.done) {
+		awaitsTip := l.network != nil && !l.tip.WasPolled
+		if isAdopting || awaitsTip || !l.survey.IsDone() {
 			return nil
 		}
-		l.workers.startScheduling(l.survey.estimate, l.survey.findVerifiedCheckpoint(l.prefix.anchors))
+		l.workers.startScheduling(l.survey.GetEstimate(), l.survey.FindVerifiedCheckpoint(l.prefix.anchors))
 	}
 	var heldThrough chain.Sequence
 	if l.prefix.table.HasUnknownStore() {
@@ -329,39 +343,15 @@ func (l *leader) scheduleWorkers(now time.Time) error {
 		return err
 	}
 	l.workers.reviseEstimate(l.survey)
-	l.workers.scheduler.SetMirrorCap(now, sumBandwidthCaps(l.settings.Mirrors), l.mirrorUse.sumMirrorBytes())
+	l.workers.scheduler.SetMirrorCap(now, sourceuse.SumBandwidthCaps(l.settings.Mirrors), l.sourceUse.SumMirrorBytes())
 	l.workers.scheduler.SetCloning(l.clone.isActive)
 	l.workers.schedule(now, heldThrough, l.prefix.stitcher)
 	return nil
 }
 
-// updateSettings replaces what the sessions distribute if it is out of date, and then wakes them.
-func (l *leader) updateSettings(now time.Time) {
-	if !l.hasIdentity() {
-		return
-	}
-	node := &l.nodeSettings
-	settings := &protocol.Settings{
-		Identity: l.identity, Replicas: node.Replicas, NetworkURLs: node.NetworkURLs,
-		Mirrors: l.selectMirrors(slices.Clone(node.Mirrors)), MetaSources: slices.Clone(node.MetaSources), CloneSources: l.listCloneSourceURLs(),
-		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough, RemoteLevel: l.options.getRemoteLevel(),
-	}
-	// Until the stores have connected, the processes keep their last list. Each connection would otherwise cost
-	// a plan of the replica groups, and a message to every worker that stops its uploads to the other stores.
-	var storeList []protocol.StoreInfo
-	if l.isWorking {
-		storeList = l.prefix.table.ListStores()
-	}
-	if l.distribute(settings, storeList) {
-		l.stores.wakeSessions()
-		l.workers.wakeSessions()
-	}
-	l.shareBandwidth(now)
-}
-
 // getTarget returns the ledger that the node is syncing to.
 func (l *leader) getTarget() chain.Sequence {
-	return max(l.findLastSyncable(max(l.prefix.anchors.GetHighest(), l.tip.latest.Ledger)), l.reported.Ledger, l.options.ContentDigest.Ledger)
+	return max(l.findLastSyncable(max(l.prefix.anchors.GetHighest(), l.tip.Latest.Ledger)), l.reported.Ledger, l.options.ContentDigest.Ledger)
 }
 
 // findLastSyncable returns the highest ledger up to limit at which the engine can end a segment.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -69,7 +70,7 @@ func (s *storeSet) requestLedgerReads(now time.Time) {
 		switch {
 		case p.table.GetSegment(query.Segment.Range) == nil || !isAnchor && query.Ledger < p.getStitchedLedger():
 			delete(p.ledgerReads.byQuery, query)
-		case read.answer == nil && now.Sub(read.requestTime) > replyTimeout:
+		case read.answer == nil && now.Sub(read.requestTime) > timers.ReplyTimeout:
 			read.requestTime, read.hasTimedOut = now, !read.requestTime.IsZero()
 			for name, store := range s.members {
 				if store.Condition == inventory.Connected && p.table.HasCopy(store.Store, query.Segment.Range) {

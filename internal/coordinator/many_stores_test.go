@@ -7,6 +7,7 @@ import (
 
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -121,8 +122,8 @@ func TestHistoryIsSettledInFewerCommitsOnManyStores(t *testing.T) {
 		elapsed    time.Duration
 		isDue      bool
 	}{
-		{4, 1023, 0, tickInterval * 2, true},
-		{48, 1023, 0, tickInterval * 2, false},
+		{4, 1023, 0, timers.TickInterval * 2, true},
+		{48, 1023, 0, timers.TickInterval * 2, false},
 		{500, 1023, 0, maxSettlingDelay, true},
 		{48, target - 1, target - 2, 0, true},
 		{48, target / 2, 0, 0, true},

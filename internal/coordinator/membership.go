@@ -9,21 +9,14 @@ import (
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/nodesettings"
+	"ledgersync/internal/coordinator/proposal"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
 // maxStoreListBytes is the share of the record that the list of stores may use, which suffices for over 100.
-const maxStoreListBytes = consensus.MaxRecordBytes - maxSettingsBytes - recordMarginBytes
-
-func countActiveStores(record *protocol.Record) (count int) {
-	for _, store := range record.Stores {
-		if store.State == protocol.MemberActive {
-			count++
-		}
-	}
-	return count
-}
+const maxStoreListBytes = consensus.MaxRecordBytes - nodesettings.MaxSizeBytes - proposal.RecordMarginBytes
 
 func listMemberNames(record *protocol.Record) (names []string) {
 	for _, store := range record.Stores {
@@ -100,7 +93,7 @@ func (s *storeSet) planDrain(name string, replicaCount int, discardsLastCopies b
 
 // checkRemainingStores refuses a drain of name after which the active stores could not hold replicaCount copies.
 func checkRemainingStores(record *protocol.Record, name string, replicaCount int) error {
-	remainingCount := countActiveStores(record)
+	remainingCount := nodesettings.CountActiveStores(record)
 	if record.FindStore(name).State == protocol.MemberActive {
 		remainingCount--
 	}

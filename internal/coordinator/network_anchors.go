@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/coordinator/networktip"
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/replication"
 	"ledgersync/internal/source/trust"
@@ -30,7 +31,7 @@ type networkTrust struct {
 	urls []string
 	// followsReset is true if the leadership began after errAnchorsReset.
 	followsReset bool
-	withdrawal   tipWithdrawal
+	withdrawal   networktip.Withdrawal
 }
 
 // selectValidAnchors returns the saved anchors that this leadership may use. It revokes those above the watermark
@@ -93,22 +94,19 @@ func (l *leader) checkTrust(now time.Time) error {
 // anchorTip takes the latest view of the network, and anchors its newest checkpoint.
 // It reports false, and keeps the earlier view with an error, if the network is on another chain.
 func (l *leader) anchorTip(now time.Time) bool {
-	l.network.stitchedLedger.Store(uint32(l.prefix.getStitchedLedger()))
-	view := l.network.getView()
-	if err := cmp.Or(l.prefix.anchors.Check(view.latest), l.prefix.anchors.Add(view.checkpoint)); err != nil {
-		if l.tip.err == nil {
-			l.tip.errorTime = now
-		}
-		l.tip.wasPolled, l.tip.err = true, fmt.Errorf("network %s: %w", l.network.client, err)
+	l.network.SetStitchedLedger(l.prefix.getStitchedLedger())
+	view := l.network.GetView()
+	if err := cmp.Or(l.prefix.anchors.Check(view.Latest), l.prefix.anchors.Add(view.Checkpoint)); err != nil {
+		l.tip.SetRefusal(now, fmt.Errorf("network %s: %w", l.network.Client, err))
 		// A stitched ledger stands. Above it, the anchor may be the wrong one.
 		if conflict, ok := errors.AsType[*trust.ConflictError](err); ok && conflict.Ledger > l.prefix.getStitchedLedger() {
-			l.workers.anchorConflict = l.tip.err
+			l.workers.anchorConflict = l.tip.Err
 		}
-		l.network.forgetTip()
+		l.network.ForgetTip()
 		return false
 	}
-	if view.checkpoint != l.tip.checkpoint && view.checkpoint.Ledger > 0 {
-		l.unsavedAnchors = append(l.unsavedAnchors, view.checkpoint)
+	if view.Checkpoint != l.tip.Checkpoint && view.Checkpoint.Ledger > 0 {
+		l.unsavedAnchors = append(l.unsavedAnchors, view.Checkpoint)
 	}
 	l.tip = view
 	return true
@@ -120,4 +118,21 @@ func (p *prefix) anchorFloor() {
 	if !p.unavailable.IsEmpty() {
 		_ = p.anchors.Add(chain.Anchor{Ledger: p.floor.Ledger, Hash: p.floor.Boundary.HeaderHash}) // It fails only if the ledger has an anchor.
 	}
+}
+
+var errTipWithdrawn = fmt.Errorf("%w: the network no longer reports a ledger that it has reported; "+
+	"an endpoint may have led to another chain", errRestart)
+
+// checkTipWithdrawal returns an error that ends the leadership if its target rests only on a withdrawn answer of the network.
+func (l *leader) checkTipWithdrawal() error {
+	confirmed := max(l.tip.AnsweredLedger, l.prefix.getStitchedLedger(), l.prefix.floor.Ledger, l.workers.verifiedCheckpoint)
+	if hashes := l.options.TrustedHashes; len(hashes) > 0 {
+		confirmed = max(confirmed, hashes[len(hashes)-1].Ledger)
+	}
+	highest := max(l.tip.Latest.Ledger, l.prefix.anchors.GetHighest(), l.workers.scheduler.GetTip())
+	if !l.trust.withdrawal.ApplyView(&l.tip, confirmed < highest) {
+		return nil
+	}
+	l.restart.anchorLimit = confirmed
+	return fmt.Errorf("%w: expected at least ledger %d, actual %d", errTipWithdrawn, highest, l.tip.AnsweredLedger)
 }

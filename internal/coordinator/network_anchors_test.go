@@ -19,21 +19,6 @@ func (n *testNode) startTipServer(passphrase string, anchor chain.Anchor) (url s
 	return n.startServer(newTipHandler(passphrase, latest)), latest
 }
 
-func newTipHandler(passphrase string, latest *atomic.Pointer[chain.Anchor]) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) {
-		current := latest.Load()
-		fmt.Fprintf(writer, `{"result":{"passphrase":%q,"id":"%s","sequence":%d}}`, passphrase, current.Hash, current.Ledger)
-	}
-}
-
-func newTrueAnchor(ledger chain.Sequence) chain.Anchor {
-	return chain.Anchor{Ledger: ledger, Hash: newBoundary(ledger).HeaderHash}
-}
-
-func newFalseAnchor(ledger chain.Sequence) chain.Anchor {
-	return chain.Anchor{Ledger: ledger, Hash: chain.Hash{9}}
-}
-
 func (n *testNode) setNetwork(urls ...string) {
 	n.Helper()
 	requireNoError(n.T, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{NetworkURLs: urls, RemoveNetwork: len(urls) == 0}}))
@@ -139,5 +124,39 @@ func TestLostLedgersAboveTheLastAnchorAreReplayed(t *testing.T) {
 		delete(stores[0].receipts, followed.Range)
 		startStores(stores...)
 		n.startWorker("worker", nil).waitForLease(t, followed.Range)
+	})
+}
+
+func TestWithdrawnTipIsNoLongerTheTarget(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		url, latest := n.startTipServer(testIdentity.Passphrase, newFalseAnchor(1<<20-1))
+		n.setNetwork(url)
+		n.waitForTarget(1<<20 - 1)
+		ledger := chain.Sequence(511)
+		hasTrueTarget := func(status *protocol.Status) bool {
+			ledger += chain.CheckpointLedgers
+			latest.Store(new(newTrueAnchor(ledger)))
+			return status.Target > 511 && status.Target < 1<<20-1
+		}
+		n.waitForStatus("the target is of the true chain", hasTrueTarget)
+		n.restart()
+		if status := n.requireWatermark(0); status.Target > ledger {
+			t.Errorf("target after a restart: expected at most %d, actual %d", ledger, status.Target)
+		}
+	})
+}
+
+func TestLeaderReachesTheNetworkThroughAnotherCoordinator(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, _ := startTestNode(t, 3, 3)
+		url := n.startServer(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Header.Get("Via") == "" { // The request is the leader's own.
+				panic(http.ErrAbortHandler)
+			}
+			fmt.Fprintf(writer, `{"result":{"passphrase":%q,"id":"%s","sequence":575}}`, testIdentity.Passphrase, newTrueAnchor(575).Hash)
+		})
+		n.setNetwork(url)
+		n.waitForTarget(575)
 	})
 }

@@ -8,19 +8,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ledgersync/internal/coordinator/nodesettings"
+	"ledgersync/internal/coordinator/survey"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
-)
-
-// Defaults of Options.
-const (
-	DefaultTransientTimeout = mirror.DefaultTransientTimeout
-	DefaultPublishGrace     = 5 * time.Minute
 )
 
 // Options configures one coordinator. The values that protocol.NodeSettings holds create a new
@@ -112,4 +107,16 @@ func (o *Options) listOtherCoordinators() []string {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(o.Coordinators), func(address string) bool { return address == o.Address })
+}
+
+func (o *Options) getSurveyOptions() survey.Options {
+	return survey.Options{
+		Engine: o.Engine, Mirrors: o.Mirrors, TrustedHashes: o.TrustedHashes, NetworkURLs: o.NetworkURLs,
+		TransientTimeout: cmp.Or(o.TransientTimeout, nodesettings.DefaultTransientTimeout), Workers: o.Workers, RemoteLevel: o.getRemoteLevel(),
+		HasCloneSources: len(o.CloneSources) > 0, HasMetaSources: len(o.MetaSources) > 0,
+	}
+}
+
+func (o *Options) getConfiguration() *nodesettings.Configuration {
+	return &nodesettings.Configuration{NodeSettings: *o.getSettings(), Name: o.Name, MinRevision: o.MinSettingsRevision}
 }

@@ -8,6 +8,7 @@ import (
 
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/problemlog"
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/coordinator/stitcher"
 	"ledgersync/internal/source/trust"
@@ -25,7 +26,7 @@ type prefix struct {
 	table    *inventory.Table
 	stitcher *stitcher.Stitcher
 	clones   *cloning.Planner
-	problems *problemLog
+	problems *problemlog.Log
 
 	// floor is the highest watermark that this or an earlier leadership has stitched. The
 	// stitcher is behind it until the ledgers are stitched again from the stores' receipts, or replayed.
@@ -46,7 +47,7 @@ type prefix struct {
 	rejected []int
 }
 
-func newPrefix(size chain.SegmentSize, problems *problemLog) *prefix {
+func newPrefix(size chain.SegmentSize, problems *problemlog.Log) *prefix {
 	anchors := new(trust.Anchors)
 	return &prefix{
 		size: size, anchors: anchors, table: inventory.NewTable(size, 1), stitcher: stitcher.New(size, anchors.Check),
@@ -161,7 +162,7 @@ func (p *prefix) rejectSegment(ledgers chain.Range) {
 // addProblem lists a problem that starts at ledgers until those are stitched, and every stitched segment can be read.
 func (p *prefix) addProblem(now time.Time, problem protocol.Problem, ledgers chain.Range) {
 	problem.Range = &ledgers
-	p.problems.add(now, problem, func() bool {
+	p.problems.Add(now, problem, func() bool {
 		durable, _ := p.table.GetCoverage(p.size.Index(ledgers.First), inventory.Durable)
 		return p.unavailable.IsEmpty() && min(durable, p.floor.Ledger) >= ledgers.Last
 	})

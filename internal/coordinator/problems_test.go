@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/coordinator/problemlog"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -37,12 +38,12 @@ func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
 		workers.addBadSnapshotProblem(now, &protocol.LeaseResult{
 			Outcome: protocol.OutcomeBadSnapshot, LeaseProgress: protocol.LeaseProgress{Range: chain.Range{First: 128, Last: 255}}, File: &file,
 		})
-		now = now.Add(minProblemDuration)
-		if present, _ := workers.problems.list(now); len(present) != 1 && file.Range.Last == 0 {
+		now = now.Add(problemlog.MinDuration)
+		if present, _ := workers.problems.List(now); len(present) != 1 && file.Range.Last == 0 {
 			t.Errorf("%s: expected an error before the ledgers are stitched, actual %+v", file.Path, present)
 		}
 		workers.prefix.floor.Ledger = 191
-		if present, _ := workers.problems.list(now); len(present) > 0 {
+		if present, _ := workers.problems.List(now); len(present) > 0 {
 			t.Errorf("%s: expected no error, actual %+v", file.Path, present)
 		}
 	}
@@ -116,17 +117,17 @@ func TestLocalErrorWithAChangingMessageIsOneErrorForEachWorker(t *testing.T) {
 	}
 	requireCounts := func(expectedPresent, expectedResolved int) {
 		t.Helper()
-		if present, resolved := workers.problems.list(now); len(present) != expectedPresent || len(resolved) != expectedResolved {
+		if present, resolved := workers.problems.List(now); len(present) != expectedPresent || len(resolved) != expectedResolved {
 			t.Fatalf("expected %d present and %d resolved errors, actual %+v and %+v", expectedPresent, expectedResolved, present, resolved)
 		}
 	}
 	for range 5 {
-		now = now.Add(minProblemDuration / 2)
+		now = now.Add(problemlog.MinDuration / 2)
 		failLease("first")
 		failLease("second")
 		requireCounts(2, 0)
 	}
-	now = now.Add(minProblemDuration)
+	now = now.Add(problemlog.MinDuration)
 	requireCounts(0, 2)
 	failLease("first")
 	requireCounts(1, 2)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgersync/internal/consensus"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -50,7 +51,7 @@ func (s *server) checkQuorum() error {
 	lossTime := s.quorumLossTime
 	s.stateMutex.Unlock()
 	status, _ := s.member.GetStatus()
-	if status.HasQuorum || lossTime.IsZero() || time.Since(lossTime) < failoverDelay {
+	if status.HasQuorum || lossTime.IsZero() || time.Since(lossTime) < timers.FailoverDelay {
 		return nil
 	}
 	if halt := s.replica.GetContents().Summary.LastHalt; halt.Message != "" {

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/coordinator/proposal"
 	"ledgersync/internal/coordinator/stitcher"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/replication"
 	"ledgersync/internal/source/trust"
@@ -197,7 +199,7 @@ func (s *replicaSet) addAnchors(anchors []chain.Anchor) {
 // isSettled reports whether a new leader has fetched what the members hold beyond its own replica, or has waited for long enough.
 func (s *replicaSet) isSettled(now time.Time, storeCount int, hasSummary bool) bool {
 	age := now.Sub(s.startTime)
-	if age >= absenceDelay {
+	if age >= timers.AbsenceDelay {
 		return true
 	}
 	for _, sessions := range []map[string]*replicaSession{s.stores, s.coordinators} {
@@ -296,7 +298,7 @@ func (l *leader) extendReceipts(receipts []*chain.Receipt) error {
 		p.stitcher.DiscardUnproven()
 	}
 	p.isStitchingDue = true
-	defer restoreTail(p.stitcher, &l.record.Tail)
+	defer proposal.RestoreTail(p.stitcher, &l.record.Tail)
 	for _, receipt := range receipts {
 		index := p.size.Index(receipt.Range.First)
 		if index >= l.countSettledRanges() {

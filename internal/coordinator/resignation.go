@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/platform/wait"
 )
 
@@ -24,7 +25,7 @@ func (l *leader) checkReachability(now time.Time) error {
 	if l.shortageTime.IsZero() {
 		l.shortageTime = now
 	}
-	delay := wait.ComputeBackoff(failoverDelay, maxResignationDelay, 2*l.resignationCount+1)
+	delay := wait.ComputeBackoff(timers.FailoverDelay, maxResignationDelay, 2*l.resignationCount+1)
 	if now.Sub(l.shortageTime) < delay {
 		return nil
 	}
@@ -40,7 +41,7 @@ func (l *leader) describeShortage() string {
 	if needsStores && connectedCount < memberCount {
 		return fmt.Sprintf("only %d of the %d stores have reached this leader", connectedCount, memberCount)
 	}
-	needsWorker := l.network != nil || l.condition.hasWork
+	needsWorker := l.network != nil || l.condition.HasWork
 	if needsWorker && len(l.workers.sessions) == 0 {
 		return "no worker has reached this leader"
 	}

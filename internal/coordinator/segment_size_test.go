@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/consensus"
+	"ledgersync/internal/coordinator/survey"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -76,7 +77,7 @@ func TestRestoreWaitsForTheRepairOfItsManifest(t *testing.T) {
 func TestContradictedSegmentSizeIsNeverConfirmed(t *testing.T) {
 	identity := testIdentity
 	identity.SegmentSize = 0
-	l := &leader{server: &server{survey: new(surveyor)}, hub: newHub(identity, new(protocol.Record)), isWorking: true}
+	l := &leader{server: &server{survey: new(survey.Survey)}, hub: newHub(identity, new(protocol.Record)), isWorking: true}
 	l.prefix = newPrefix(testSegmentSize, &l.problems)
 	// The second size is that of a store which agrees with the assumption. Steps can still run after the leadership has ended.
 	for _, size := range []chain.SegmentSize{2 * testSegmentSize, testSegmentSize} {

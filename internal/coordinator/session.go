@@ -8,13 +8,17 @@ import (
 	"sync"
 	"time"
 
+	"ledgersync/internal/coordinator/problemlog"
+	"ledgersync/internal/coordinator/progress"
+	"ledgersync/internal/coordinator/sourceuse"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
 
 // peerSilenceTimeout ends the session of a paused or cut-off worker or store.
-const peerSilenceTimeout = 4 * replyTimeout
+const peerSilenceTimeout = 4 * timers.ReplyTimeout
 
 var (
 	errPeerSilent = errors.New("no report within " + peerSilenceTimeout.String())
@@ -39,9 +43,9 @@ type hub struct {
 	// and storeList also until the leader works.
 	settings  *protocol.Settings
 	storeList []protocol.StoreInfo
-	problems  problemLog
-	mirrorUse mirrorUse
-	limit     limitMeter
+	problems  problemlog.Log
+	sourceUse sourceuse.Meter
+	waits     progress.WaitMeter
 }
 
 func newHub(identity protocol.Identity, record *protocol.Record) *hub {
@@ -71,12 +75,7 @@ type session struct {
 	build string
 	zone  string
 
-	// shares holds, by URL, the process's part of each cap of sharedSettings.
-	shares         map[string]sourceShare
-	sharedSettings *protocol.Settings
-	hasNewShares   bool
-	// leaseTime is when the process last got a new lease.
-	leaseTime time.Time
+	fetcher sourceuse.Fetcher
 
 	sentSettings  *protocol.Settings
 	sentStoreList []protocol.StoreInfo
@@ -85,15 +84,15 @@ type session struct {
 
 func newSession(ctx context.Context, hello *protocol.Hello) session {
 	s := session{wake: wait.NewSignal(), build: hello.Build, zone: hello.Zone}
+	s.fetcher.Wake = s.wake
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	return s
 }
 
 // takeUpdates returns the settings and the store list if the session has not sent them yet.
 func (s *session) takeUpdates(h *hub) (settings *protocol.Settings, storeList []protocol.StoreInfo) {
-	if s.sentSettings != h.settings || s.hasNewShares {
-		settings, s.sentSettings = s.applyShares(*h.settings), h.settings
-		s.hasNewShares = false
+	if s.sentSettings != h.settings || s.fetcher.HasNewShares {
+		settings, s.sentSettings = s.fetcher.ApplyShares(*h.settings), h.settings
 	}
 	if len(h.storeList) > 0 && (len(s.sentStoreList) == 0 || &s.sentStoreList[0] != &h.storeList[0]) {
 		storeList, s.sentStoreList = h.storeList, h.storeList

@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"slices"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -93,16 +93,6 @@ func TestCorrectedConfigurationReplacesThatOfANodeWithoutAnIdentity(t *testing.T
 	})
 }
 
-func TestMirrorCommandsOfARecordWithoutSettingsApplyToTheConfiguration(t *testing.T) {
-	kept, removed := protocol.MirrorConfig{URL: "https://a.example"}, protocol.MirrorConfig{URL: "https://b.example"}
-	added := protocol.MirrorConfig{URL: "https://c.example", IsAdded: true}
-	record := &protocol.Record{Settings: protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{added}, LastRemovals: []string{removed.URL}}}
-	actual := buildSeededSettings(record, &Options{Mirrors: []protocol.MirrorConfig{kept, removed}}).Mirrors
-	if expected := []protocol.MirrorConfig{kept, added}; !slices.Equal(expected, actual) {
-		t.Errorf("expected %+v, actual %+v", expected, actual)
-	}
-}
-
 // A record that was migrated from format 1 has no settings.
 func TestUpgradeKeepsTheReplicasOfTheStoredSegments(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
@@ -138,6 +128,30 @@ func TestErrorAfterAnAppliedEditAdvisesARestart(t *testing.T) {
 		n.restart()
 		if status := n.requireWatermark(0); len(status.Errors)+len(status.SettingsDifferences) > 0 {
 			t.Fatalf("expected no error and no difference, actual %+v and %q", status.Errors, status.SettingsDifferences)
+		}
+	})
+}
+
+func listSignedMirrors(count int) (mirrors []protocol.MirrorConfig) {
+	for index := range count {
+		mirrors = append(mirrors, protocol.MirrorConfig{URL: fmt.Sprintf("file:///absent/%d?signature=%s", index, strings.Repeat("a", 2000))})
+	}
+	return mirrors
+}
+
+func TestConfigurationThatOverflowsTheRecordIsRefused(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		mirrors := n.options.Mirrors
+		n.options.Mirrors = listSignedMirrors(40)
+		requireErrorText(t, n.administer(protocol.AdminRequest{ApplySettings: n.options.getSettings()}), "and the limit is")
+		n.options.MinSettingsRevision = 100
+		n.restart()
+		requireRefusal(t, n.done, n.stop, "and the limit is")
+		n.options.Mirrors = mirrors
+		n.start()
+		if status := n.waitForWatermark(0); len(status.Mirrors) != len(mirrors) {
+			t.Fatalf("mirrors: expected %d, actual %d", len(mirrors), len(status.Mirrors))
 		}
 	})
 }

@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"ledgersync/internal/consensus"
+	"ledgersync/internal/coordinator/nodesettings"
+	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/buildinfo"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -95,15 +98,15 @@ func (l *leader) getWatermark(ctx context.Context, _ *protocol.Empty) (*protocol
 }
 
 func (l *leader) buildWatermarkReply(now time.Time) *protocol.WatermarkReply {
-	reply := &protocol.WatermarkReply{Watermark: l.reported, State: l.condition.state, Target: l.getTarget(), Following: l.network != nil}
+	reply := &protocol.WatermarkReply{Watermark: l.reported, State: l.condition.State, Target: l.getTarget(), Following: l.network != nil}
 	if reply.Following {
-		if reply.NotCurrent = l.tip.describeDoubt(now); reply.NotCurrent == "" && reply.State != protocol.StateSynced {
+		if reply.NotCurrent = l.tip.DescribeDoubt(now); reply.NotCurrent == "" && reply.State != protocol.StateSynced {
 			reply.NotCurrent = fmt.Sprintf("state is %s, expected %s", reply.State, protocol.StateSynced)
 		}
 	}
 	if ranges := l.prefix.listUnavailableRanges(l.reported.Ledger, 1); len(ranges) > 0 {
 		reply.NotCurrent = fmt.Sprintf("state is %s: no connected store has ledgers %s", protocol.StateRepairing, ranges[0])
-		reply.HasOnlyGap = !reply.Following || l.tip.describeDoubt(now) == ""
+		reply.HasOnlyGap = !reply.Following || l.tip.DescribeDoubt(now) == ""
 	}
 	return reply
 }
@@ -119,38 +122,39 @@ func (l *leader) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.St
 
 func (l *leader) buildStatus() *protocol.Status {
 	now, target, counters, mirrors := time.Now(), l.getTarget(), l.sumCounters(), l.nodeSettings.Mirrors
-	l.mirrorUse.applyStats(l.getProcessName(), l.survey.pool.GetStats())
+	l.sourceUse.ApplyStats(l.getProcessName(), l.survey.GetPool().GetStats())
 	status := &protocol.Status{
-		State: l.condition.state, Watermark: l.reported.Ledger, Target: target, TipAgeSeconds: l.getTipAge(now).Seconds(),
+		State: l.condition.State, Watermark: l.reported.Ledger, Target: target, TipAgeSeconds: l.getTipAge(now).Seconds(),
 		UnavailableRanges: l.prefix.listUnavailableRanges(l.reported.Ledger, protocol.MaxStatusRanges),
 		HeaderHash:        l.reported.Boundary.HeaderHash, StateHash: l.reported.Boundary.StateHash, ContentDigest: l.reported.ContentDigest,
-		Mirrors:    append(l.mirrorUse.listStatus(mirrors), l.mirrorUse.listMetaStatus(&l.nodeSettings)...),
+		Mirrors:    append(l.sourceUse.ListStatus(mirrors), l.sourceUse.ListMetaStatus(&l.nodeSettings)...),
 		Provenance: l.listProvenance(protocol.MaxStatusRanges),
 		Workers:    l.workers.listStatus(), Stores: l.stores.listStatus(),
 		Identity: completeIdentity(l.identity, "", l.prefix.size), Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.term.Epoch,
-		Coordinators: l.listCoordinators(), Settings: describeSettings(&l.nodeSettings, len(l.stores.members)),
+		Coordinators: l.listCoordinators(), Settings: nodesettings.Describe(&l.nodeSettings, len(l.stores.members)),
 		Following: l.network != nil, Progress: l.progress.Progress, Ranges: l.workers.scheduler.ListRanges(l.reported.Ledger, target),
-		Halt: l.condition.getHalt(l.reported.Ledger), LostLeases: counters.LostLeases,
+		Halt: l.condition.GetHalt(l.reported.Ledger), LostLeases: counters.LostLeases,
 	}
 	if len(status.UnavailableRanges) == 0 {
 		status.SyncedLedger = new(l.reported.Ledger)
 	}
-	status.SettingsDifferences = listDifferences(&l.nodeSettings, &l.options)
+	status.SettingsDifferences = nodesettings.ListDifferences(&l.nodeSettings, l.options.getConfiguration())
 	memberStatus, _ := l.member.GetStatus()
 	status.Voters = append([]string{}, memberStatus.Voters...)
 	l.addZoneStatus(status, memberStatus.VoterZones)
-	if !l.tip.answerTime.IsZero() {
-		status.TipEvidenceAgeSeconds = new(now.Sub(l.tip.answerTime).Seconds())
+	if !l.tip.AnswerTime.IsZero() {
+		status.TipEvidenceAgeSeconds = new(now.Sub(l.tip.AnswerTime).Seconds())
 	}
-	if l.network == nil || l.tip.describeDoubt(now) == "" && now.Sub(l.tip.answerTime) <= l.tip.getDownDelay() {
+	if l.network == nil || l.tip.DescribeDoubt(now) == "" && now.Sub(l.tip.AnswerTime) <= l.tip.GetDownDelay() {
 		status.LagLedgers = new(target - l.reported.Ledger)
 	}
 	status.Errors, status.ResolvedErrors = l.listProblems(now, mirrors)
-	progress := &status.Progress
-	progress.LedgersCommitted, progress.Fraction = l.countCommitted(), l.getCommittedFraction(target)
-	progress.LedgersAnchored, progress.Transactions = l.prefix.anchors.CountLedgers(), l.prefix.stitcher.CountTransactions()
-	progress.Leases, progress.Splits, progress.LeasesLost, progress.SegmentsRedone = counters.Leases, counters.Splits, counters.LeasesLost, counters.SegmentsRedone
-	progress.SegmentsUnderReplicated = l.prefix.table.CountUnderReplicated()
+	counts := &status.Progress
+	counts.LedgersCommitted, counts.Fraction = l.countCommitted(), l.getCommittedFraction(target)
+	counts.LedgersAnchored, counts.Transactions = l.prefix.anchors.CountLedgers(), l.prefix.stitcher.CountTransactions()
+	counts.Leases, counts.Splits, counts.LeasesLost, counts.SegmentsRedone = counters.Leases, counters.Splits, counters.LeasesLost,
+		counters.SegmentsRedone
+	counts.SegmentsUnderReplicated = l.prefix.table.CountUnderReplicated()
 	l.addCloneStatus(status)
 	return status
 }
@@ -175,66 +179,6 @@ func (l *leader) listCoordinators() []protocol.CoordinatorStatus {
 	return list
 }
 
-func describeSettings(settings *protocol.NodeSettings, storeCount int) protocol.SettingsStatus {
-	return protocol.SettingsStatus{
-		Stores: storeCount, TransientTimeoutSeconds: settings.TransientTimeout.Seconds(),
-		PublishGraceSeconds: settings.PublishGrace.Seconds(), StoreTimeoutSeconds: settings.StoreTimeout.Seconds(),
-	}
-}
-
-// listProblems returns the errors whose cause remains, and the recent ones whose cause is gone.
-func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (present, resolved []protocol.Problem) {
-	present = l.updateDerivedProblems(now, mirrors)
-	logged, resolved := l.problems.list(now)
-	present = append(slices.Clip(present), logged...)
-	return present[:min(len(present), 4*maxProblems)], resolved
-}
-
-// updateDerivedProblems returns the errors that follow from the leader's present state, and records those that have ended.
-func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorConfig) (present []protocol.Problem) {
-	present = append([]protocol.Problem{}, l.condition.listProblems()...)
-	add := func(party protocol.Party, since time.Time, message string) {
-		present = append(present, protocol.Problem{Party: party, Message: message, Time: since})
-	}
-	if outage := l.findMirrorOutage(now, mirrors); outage != nil && (l.condition.hasWork || len(l.condition.dueBlocks) > 0) {
-		present = append(present, *outage)
-	}
-	if failure := l.identityFailure; failure.Err != nil && failure.Block == nil {
-		add(failure.Party, failure.Since, failure.Err.Error())
-	}
-	if l.survey.predictsHalt(l.reported.Ledger) && len(l.nodeSettings.MetaSources) == 0 {
-		add(protocol.PartyReplay, l.startTime, l.survey.unsupported.Error())
-	}
-	switch doubt := l.tip.describeDoubt(now); {
-	case l.tip.err != nil:
-		add(protocol.PartyTrust, l.tip.errorTime, l.tip.err.Error())
-	case l.tip.unhealthy != nil:
-		add(protocol.PartyTrust, l.tip.unhealthyTime, l.tip.unhealthy.Error())
-	case l.tip.wasPolled && doubt != "":
-		add(protocol.PartyTrust, cmp.Or(l.tip.advanceTime, l.tip.answerTime), doubt)
-	}
-	if l.network != nil && l.tip.err == nil {
-		for _, failure := range l.network.client.ListFailures(now) {
-			add(protocol.PartyTrust, failure.Since, failure.Err.Error())
-		}
-	}
-	for _, message := range listIgnoredKeys(&l.nodeSettings, &l.options) {
-		add(protocol.PartyCluster, l.startTime, message)
-	}
-	present = slices.Concat(present, l.absences.listProblems(now), l.stores.listProblems(l.nodeSettings.Replicas), l.workers.listProblems())
-	present = append(present, l.replicas.listProblems()...)
-	l.problems.setDerived(now, present)
-	return present
-}
-
-// countCommitted returns the committed ledgers. They are measured at intervals, in which the watermark may pass them.
-func (l *leader) countCommitted() uint64 {
-	if !l.prefix.unavailable.IsEmpty() {
-		return l.progress.LedgersCommitted
-	}
-	return max(l.progress.LedgersCommitted, uint64(l.reported.Ledger))
-}
-
 // getTipAge returns the time since the watermark ledger closed, or since the
 // node last reached a new tip if that is shorter. A simulated chain's close
 // times lie in the past.
@@ -243,8 +187,20 @@ func (l *leader) getTipAge(now time.Time) time.Duration {
 		return 0
 	}
 	age := now.Sub(time.Unix(l.reported.CloseTime, 0))
-	if l.network != nil && !l.condition.caughtUpTime.IsZero() {
-		age = min(age, now.Sub(l.condition.caughtUpTime))
+	if l.network != nil && !l.condition.CaughtUpTime.IsZero() {
+		age = min(age, now.Sub(l.condition.CaughtUpTime))
 	}
 	return max(age, 0)
+}
+
+// listProvenance returns how the first reported ledgers were obtained, in at most limit elements.
+func (l *leader) listProvenance(limit int) []chain.Provenance {
+	defaultMethod := chain.MethodFiles
+	if engine.GetCapabilities(l.identity.Engine).Has(chain.CapabilityMeta) {
+		defaultMethod = chain.MethodExecuted
+	}
+	runs := l.prefix.stitcher.ListProvenance(l.reported.Ledger, limit, defaultMethod)
+	return l.prefix.stitcher.AppendFloorProvenance(runs, l.reported.Ledger, limit, func(index int) []*chain.Receipt {
+		return collectReceipts(l.prefix.findReadableChain(index))
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/problemlog"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -177,7 +178,7 @@ func TestTrustedHashesOfASegmentAreReadInBoundedBatches(t *testing.T) {
 		"every ledger":     {everyLedger, maxAnchorReads, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p, segment := newPrefix(256, &problemLog{}), &inventory.Segment{Range: chain.Range{First: 1, Last: 220}, Receipt: newReceipt(1, 220)}
+			p, segment := newPrefix(256, &problemlog.Log{}), &inventory.Segment{Range: chain.Range{First: 1, Last: 220}, Receipt: newReceipt(1, 220)}
 			p.trustedHashes.anchors = test.trusted
 			_, _ = p.compareTrustedHashes(segment)
 			queries := slices.SortedFunc(maps.Keys(p.ledgerReads.byQuery), func(a, b protocol.LedgerQuery) int { return cmp.Compare(b.Ledger, a.Ledger) })
@@ -266,7 +267,7 @@ func TestFileOfUnknownOriginDoesNotExtendThePrefix(t *testing.T) {
 }
 
 func newTestPrefix() *prefix {
-	p := newPrefix(testSegmentSize, new(problemLog))
+	p := newPrefix(testSegmentSize, new(problemlog.Log))
 	p.clones = cloning.New(p.size, p.anchors, chain.Anchor{}, true)
 	return p
 }

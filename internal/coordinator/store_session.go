@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/problemlog"
+	"ledgersync/internal/coordinator/sourceuse"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -60,6 +62,7 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address},
 		digests: digestSender{stitchedChecksum: &s.digestChecksum},
 	}
+	current.fetcher.Name = sourceuse.StorePrefix + report.Hello.Name
 	defer current.end(nil)
 	if err := s.connect(current, report); err != nil {
 		return err
@@ -111,7 +114,7 @@ func (s *storeSet) checkNameIsFree(now time.Time, store protocol.Member) error {
 	err := fmt.Errorf("store name %s is in use at %s, so the store at %s is refused", store.Name, previous.address.Address, store.Address)
 	// A store that has moved is refused too, until its earlier session times out.
 	if now.Sub(previous.reportTime) < 2*protocol.HeartbeatInterval {
-		s.problems.add(now, protocol.Problem{Party: protocol.PartyCluster, Message: err.Error()}, isAlwaysResolved)
+		s.problems.Add(now, protocol.Problem{Party: protocol.PartyCluster, Message: err.Error()}, problemlog.IsAlwaysResolved)
 	}
 	return err
 }
@@ -154,7 +157,7 @@ func (s *storeSession) disconnect(now time.Time, cause error) {
 func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) {
 	set, store := s.stores, s.member
 	if report.Hello == nil {
-		set.limit.addStoreWaits(s.waits, report.Waits)
+		set.waits.AddStoreWaits(s.waits, report.Waits)
 	}
 	s.reportTime, s.waits, s.disk = now, report.Waits, report.Disk
 	s.peers = cmp.Or(report.Peers, s.peers)
@@ -163,7 +166,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 		set.wakeStep.Notify()
 	}
 	s.digests.applyReport(report)
-	set.mirrorUse.applyReport(storePrefix+s.address.Name, report.Hello != nil, report.Mirrors)
+	set.sourceUse.ApplyReport(sourceuse.StorePrefix+s.address.Name, report.Hello != nil, report.Mirrors)
 	set.applyCloneFields(s.address.Name, report)
 	if store == nil {
 		s.problems = report.Problems

@@ -9,6 +9,7 @@ import (
 
 	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/coordinator/placement"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -16,7 +17,7 @@ import (
 const (
 	// A leader starts to work once half of the stores are connected and the others have had this
 	// long to follow. Neither decides a watermark. After absenceDelay it works with any number.
-	storeGrace = protocol.HeartbeatInterval + tickInterval
+	storeGrace = protocol.HeartbeatInterval + timers.TickInterval
 
 	// By default a store may be away for as long as a copy of its data would take, within these bounds.
 	// A restart then never costs more than it saves.
@@ -177,7 +178,7 @@ func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration)
 				session.wake.Notify()
 			}
 		}
-		if store.Condition == inventory.Absent && now.Sub(store.absentSince) > absenceDelay {
+		if store.Condition == inventory.Absent && now.Sub(store.absentSince) > timers.AbsenceDelay {
 			s.prefix.table.MarkOverdue(store.Store)
 		}
 		if store.Condition == inventory.Connected || store.Condition == inventory.Lost {
@@ -207,7 +208,7 @@ func (s *storeSet) getDefaultTimeout(store *member) time.Duration {
 // isSettled reports whether a new leader knows enough of the stores to work.
 func (s *storeSet) isSettled(now time.Time) bool {
 	age := now.Sub(s.startTime)
-	isWithinGrace := age < absenceDelay
+	isWithinGrace := age < timers.AbsenceDelay
 	// Without the inventories, status would list the stitched ledgers as unavailable.
 	needsInventories := s.hasIdentity() && (isWithinGrace || !s.prefix.unavailable.IsEmpty())
 	connectedCount := 0
@@ -216,7 +217,7 @@ func (s *storeSet) isSettled(now time.Time) bool {
 		if !session.canSendInventory() {
 			continue
 		}
-		if store.Condition == inventory.Lost && now.Sub(session.startTime) > absenceDelay {
+		if store.Condition == inventory.Lost && now.Sub(session.startTime) > timers.AbsenceDelay {
 			continue // Its inventory is overdue.
 		}
 		if needsInventories && store.Condition != inventory.Connected {
@@ -274,7 +275,7 @@ func (s *storeSet) blameLostSegments(now time.Time) {
 	}
 	s.hasCheckedInventories = true
 	if ranges := s.prefix.listUnavailableRanges(s.record.Watermark.Ledger, 1); len(ranges) > 0 {
-		s.problems.add(now, protocol.Problem{
+		s.problems.Add(now, protocol.Problem{
 			Party: protocol.PartyLocalDisk, Range: &ranges[0],
 			Message: fmt.Sprintf("the stores' disks lack %d stitched segments, starting with ledgers %s; they are replayed again", s.prefix.unavailable.GetCardinality(), ranges[0]),
 		}, s.prefix.unavailable.IsEmpty)

@@ -5,22 +5,17 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
+	"ledgersync/internal/coordinator/condition"
+	"ledgersync/internal/coordinator/problemlog"
 	"ledgersync/internal/replication"
 	"ledgersync/internal/wire/protocol"
 )
 
-const (
-	// summaryInterval limits how often the summary is saved while the node works. After an event it is saved
-	// within a heartbeat, and after a halt at once.
-	summaryInterval = 20 * protocol.HeartbeatInterval
-	// maxAbsentStats bounds the statistics of workers without a session. A worker's default name changes with each start.
-	maxAbsentStats = 2048
-	workerPrefix   = "worker "
-	storePrefix    = "store "
-)
+// summaryInterval limits how often the summary is saved while the node works. After an event it is saved
+// within a heartbeat, and after a halt at once.
+const summaryInterval = 20 * protocol.HeartbeatInterval
 
 // summaryState tracks the members' copies of the summary.
 type summaryState struct {
@@ -36,7 +31,7 @@ type summaryState struct {
 // summaryEvents changes with each event that the summary should have at once.
 type summaryEvents struct {
 	state                           protocol.NodeState
-	halt                            savedHalt
+	halt                            condition.SavedHalt
 	lostLeaseCount, problemRevision int
 }
 
@@ -44,14 +39,14 @@ type summaryEvents struct {
 func (l *leader) RestoreSummary(summary replication.Summary) {
 	l.summary.restored = summary
 	l.summary.lostLeases = summary.Counters.LostLeases
-	l.mirrorUse.restoreStats(summary.Counters.Mirrors, summary.Counters.LastStats)
+	l.sourceUse.RestoreStats(summary.Counters.Mirrors, summary.Counters.LastStats)
 	if l.isFirstOfProcess {
-		l.mirrorUse.forgetProcess(l.getProcessName())
+		l.sourceUse.ForgetProcess(l.getProcessName())
 	}
-	l.condition.lastHalt = savedHalt(summary.LastHalt)
-	l.condition.caughtUpLedger = summary.CaughtUpLedger
-	l.condition.caughtUpTime = summary.CaughtUpTime
-	l.problems.restoreEntries(summary.Problems, l.prefix.unavailable.IsEmpty)
+	l.condition.LastHalt = condition.SavedHalt(summary.LastHalt)
+	l.condition.CaughtUpLedger = summary.CaughtUpLedger
+	l.condition.CaughtUpTime = summary.CaughtUpTime
+	l.problems.RestoreEntries(summary.Problems, l.prefix.unavailable.IsEmpty)
 	names := maps.Clone(l.replicas.coordinatorNames)
 	maps.Copy(l.replicas.coordinatorNames, summary.CoordinatorNames)
 	maps.Copy(l.replicas.coordinatorNames, names)
@@ -61,7 +56,7 @@ func (l *leader) RestoreSummary(summary replication.Summary) {
 func (l *leader) sumCounters() replication.Counters {
 	if leases := l.workers.scheduler.TakeLostLeases(); len(leases) > 0 {
 		all := slices.Concat(l.summary.lostLeases, leases)
-		l.summary.lostLeases = all[max(0, len(all)-maxProblems):]
+		l.summary.lostLeases = all[max(0, len(all)-problemlog.MaxEntries):]
 	}
 	earlier, current := &l.summary.restored.Counters, l.workers.scheduler.GetCounters()
 	return replication.Counters{
@@ -74,8 +69,8 @@ func (l *leader) sumCounters() replication.Counters {
 // updateSummary saves the summary at intervals and after events.
 func (l *leader) updateSummary(now time.Time) {
 	events := summaryEvents{
-		state: l.condition.state, halt: l.condition.lastHalt,
-		lostLeaseCount: l.workers.scheduler.GetCounters().LeasesLost, problemRevision: l.problems.revision,
+		state: l.condition.State, halt: l.condition.LastHalt,
+		lostLeaseCount: l.workers.scheduler.GetCounters().LeasesLost, problemRevision: l.problems.GetRevision(),
 	}
 	interval := summaryInterval
 	if events != l.summary.checkedEvents {
@@ -98,31 +93,18 @@ func (l *leader) saveSummary() {
 		return // A member may still bring a newer one.
 	}
 	if l.workers.isScheduling { // The running workers have had time to reconnect.
-		l.mirrorUse.pruneAbsentWorkers(l.workers.sessions)
+		l.sourceUse.PruneAbsentWorkers(l.workers.isConnected)
 	}
 	summary := replication.Summary{
-		Counters: l.sumCounters(), LastHalt: replication.Halt(l.condition.lastHalt),
-		CaughtUpLedger: l.condition.caughtUpLedger, CaughtUpTime: l.condition.caughtUpTime,
-		CommittedFraction: l.getCommittedFraction(l.getTarget()), Problems: l.problems.copyEntries(),
+		Counters: l.sumCounters(), LastHalt: replication.Halt(l.condition.LastHalt),
+		CaughtUpLedger: l.condition.CaughtUpLedger, CaughtUpTime: l.condition.CaughtUpTime,
+		CommittedFraction: l.getCommittedFraction(l.getTarget()), Problems: l.problems.CopyEntries(),
 		CoordinatorNames: maps.Clone(l.replicas.coordinatorNames),
 	}
-	summary.Counters.Mirrors, summary.Counters.LastStats = l.mirrorUse.copyStats()
+	summary.Counters.Mirrors, summary.Counters.LastStats = l.sourceUse.CopyStats()
 	if !reflect.DeepEqual(summary, l.summary.saved) {
 		l.summary.saved = summary
 		l.replicas.source.SetSummary(summary)
 		l.replicas.wakeSessions()
-	}
-}
-
-// pruneAbsentWorkers forgets the last statistics of the workers without a session, if they
-// exceed maxAbsentStats. The totals stay, and count such a worker again if it reconnects.
-func (u *mirrorUse) pruneAbsentWorkers(sessions map[string]*workerSession) {
-	present := maps.Clone(u.last)
-	maps.DeleteFunc(present, func(key statsKey, _ protocol.MirrorStats) bool {
-		name, isWorker := strings.CutPrefix(key[0], workerPrefix)
-		return isWorker && sessions[name] == nil
-	})
-	if len(u.last)-len(present) > maxAbsentStats {
-		u.last = present
 	}
 }

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -62,30 +61,6 @@ func TestAuditCountersSurviveTheLossOfTheCoordinatorsDisk(t *testing.T) {
 		n.waitForStatus("the worker has disconnected", func(status *protocol.Status) bool { return len(status.Workers) == 0 })
 		n.startFetchingWorker("worker-a", 300, 420)
 	})
-}
-
-func TestSavedCountersDoNotGrowWithWorkerRestarts(t *testing.T) {
-	const restartCount = 100_000
-	const maxSizeBytes = 16 << 10
-	var use mirrorUse
-	stats := []protocol.MirrorStats{{URL: "https://mirror.example", BytesFetched: 1}}
-	use.applyStats(workerPrefix+"running", stats)
-	use.applyStats("store a", stats)
-	for index := range restartCount {
-		use.applyStats(fmt.Sprint(workerPrefix, index), stats)
-	}
-	use.pruneAbsentWorkers(map[string]*workerSession{"running": {}})
-	_, lastStats := use.copyStats()
-	encoded, err := transport.Codec{}.Marshal(lastStats)
-	requireNoError(t, err)
-	if len(encoded) > maxSizeBytes {
-		t.Errorf("size of the counters: expected at most %d bytes, actual %d", maxSizeBytes, len(encoded))
-	}
-	use.applyStats(workerPrefix+"running", stats)
-	use.applyStats("store a", stats)
-	if actual := use.totals[stats[0].URL].BytesFetched; actual != restartCount+2 {
-		t.Errorf("fetched bytes: expected %d, actual %d", restartCount+2, actual)
-	}
 }
 
 // runLeaderChanges runs body with each way in which a node gets another leadership.

@@ -8,8 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/coordinator/problemlog"
 	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/coordinator/sourceuse"
 	"ledgersync/internal/coordinator/stitcher"
+	"ledgersync/internal/coordinator/survey"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -21,7 +25,7 @@ import (
 // a failover they may first have to notice that the old leader is silent.
 const (
 	warmWorkerWait = 6 * protocol.HeartbeatInterval
-	coldWorkerWait = 8 * tickInterval
+	coldWorkerWait = 8 * timers.TickInterval
 )
 
 var errWorkerLeft = errors.New("the worker has left")
@@ -81,6 +85,7 @@ func (s *workerSet) runSession(ctx context.Context, stream transport.Stream[prot
 		return errNoHello
 	}
 	w := &workerSession{session: newSession(ctx, report.Hello), workers: s, name: report.Hello.Name}
+	w.fetcher.Name = sourceuse.WorkerPrefix + w.name
 	defer w.end(nil)
 	s.mutex.Lock()
 	if err = s.checkHello(report.Hello); err == nil {
@@ -100,17 +105,17 @@ func (s *workerSet) runSession(ctx context.Context, stream transport.Stream[prot
 func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport) {
 	s := w.workers
 	if report.Hello == nil {
-		s.limit.addWorkerWaits(w.waits, report.Waits)
+		s.waits.AddWorkerWaits(w.waits, report.Waits)
 	}
 	w.problems, w.waits = report.Problems, report.Waits
 	for _, warning := range report.Warnings {
 		if warning.Party == protocol.PartyMirror { // The sources still differ.
-			s.problems.add(now, warning, nil)
+			s.problems.Add(now, warning, nil)
 		} else {
-			s.problems.add(now, warning, isAlwaysResolved)
+			s.problems.Add(now, warning, problemlog.IsAlwaysResolved)
 		}
 	}
-	s.mirrorUse.applyReport(workerPrefix+w.name, report.Hello != nil, report.Mirrors)
+	s.sourceUse.ApplyReport(sourceuse.WorkerPrefix+w.name, report.Hello != nil, report.Mirrors)
 	s.verifiedCheckpoint = max(s.verifiedCheckpoint, report.VerifiedCheckpoint)
 	for i := range report.Results {
 		w.logResult(now, &report.Results[i])
@@ -132,7 +137,7 @@ func (w *workerSession) logResult(now time.Time, result *protocol.LeaseResult) {
 	s.logger.Debug("lease ended", "worker", w.name, "kind", result.Kind, "range", result.Range.String(), "outcome", result.Outcome, "message", result.Message)
 	if result.Outcome == protocol.OutcomeLocalError {
 		// Each failed attempt renews it, and the worker lists an error that persists.
-		s.problems.addLeaseFailure(now, protocol.Problem{Party: protocol.PartyLocalDisk, Source: w.name, Message: result.Message})
+		s.problems.AddLeaseFailure(now, protocol.Problem{Party: protocol.PartyLocalDisk, Source: w.name, Message: result.Message})
 	}
 }
 
@@ -145,7 +150,7 @@ func (s *workerSet) addBadSnapshotProblem(now time.Time, result *protocol.LeaseR
 	if result.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, result.File.Range.Last) {
 		return // replay cannot pass a header file, so it is listed as a block for as long as it matters
 	}
-	s.problems.add(now, protocol.Problem{
+	s.problems.Add(now, protocol.Problem{
 		Party: protocol.PartyMirror, Message: "a start snapshot is unusable, so an earlier chunk replays through it: " + result.Message,
 	}, func() bool { return s.prefix.getStitchedLedger() >= start })
 }
@@ -194,11 +199,11 @@ func (s *workerSet) startScheduling(estimate scheduler.Estimate, verifiedCheckpo
 	s.estimate, s.verifiedCheckpoint, s.isScheduling = estimate, max(s.verifiedCheckpoint, verifiedCheckpoint), true
 }
 
-// reviseEstimate removes the samples of survey that the anchors have refuted from the estimate.
-func (s *workerSet) reviseEstimate(survey *surveyor) {
-	samples := survey.listUnrefutedSamples(s.prefix.anchors)
-	if count := len(survey.samples) - len(samples); count != s.refutedSampleCount {
-		s.estimate, s.refutedSampleCount = survey.buildEstimate(samples), count
+// reviseEstimate removes the samples of chainSurvey that the anchors have refuted from the estimate.
+func (s *workerSet) reviseEstimate(chainSurvey *survey.Survey) {
+	if estimate, count := chainSurvey.ReviseEstimate(s.prefix.anchors, s.refutedSampleCount); estimate != nil {
+		s.estimate = *estimate
+		s.refutedSampleCount = count
 		s.scheduler.SetEstimate(s.estimate)
 	}
 }
@@ -236,7 +241,7 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 			action.Lease.StitchedFingerprints = stitched.SelectFingerprints(action.Lease.Range)
 			s.addCloneFields(&action.Lease)
 			if action.IsNew {
-				w.leaseTime = now
+				w.fetcher.LeaseTime = now
 			}
 			w.pending.Leases, w.noWorkLeft = append(w.pending.Leases, action.Lease), false
 		}
@@ -288,3 +293,5 @@ func (s *workerSet) listProblems() (problems []protocol.Problem) {
 	}
 	return append(problems, s.scheduler.ListProblems()...)
 }
+
+func (s *workerSet) isConnected(name string) bool { return s.sessions[name] != nil }

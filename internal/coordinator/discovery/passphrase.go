@@ -87,7 +87,7 @@ func (f *passphraseFinder) runAttempt(ctx context.Context) bool {
 	}
 	failure, hasNoGoodCopy := errors.AsType[*mirror.NoGoodCopyError](search.Err)
 	if hasNoGoodCopy && (isExpired || !failure.Failure.HasAnswer(protocol.AnswerTransient)) {
-		search.Block = &scheduler.Block{
+		search.Block = &scheduler.BlockedRange{
 			Cause: protocol.OutcomeNoGoodCopy, Message: failure.Error(), File: new(failure.Failure), Since: search.Since,
 		}
 		search.Block.File.VerifiedCheckpoint = input.VerifiedCheckpoint

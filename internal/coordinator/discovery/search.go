@@ -59,14 +59,14 @@ type Failure struct {
 	// Since is the start of the failed attempts.
 	Since time.Time
 	// Block is set if a file has no good copy.
-	Block *scheduler.Block
+	Block *scheduler.BlockedRange
 	// IsFinal is true if only a change of the configuration can end Err.
 	IsFinal bool
 }
 
 // setRootFileBlock halts the sync for a file that belongs to no checkpoint, so that the publish grace does not apply.
 func (f *Failure) setRootFileBlock(path string, answers []protocol.MirrorAnswer) {
-	f.Block = &scheduler.Block{
+	f.Block = &scheduler.BlockedRange{
 		Cause: protocol.OutcomeNoGoodCopy, Message: f.Err.Error(), Since: f.Since,
 		File: &protocol.FileFailure{Path: path, Answers: answers, VerifiedCheckpoint: math.MaxUint32},
 	}

@@ -22,8 +22,8 @@ const (
 	outageTimeout = 2 * stallTimeout
 )
 
-// Block is a point that replay cannot pass.
-type Block struct {
+// BlockedRange is a point that replay cannot pass.
+type BlockedRange struct {
 	Cause protocol.Outcome
 	// Boundary is the last ledger that can be committed before it.
 	Boundary chain.Sequence
@@ -93,8 +93,8 @@ func (s *Scheduler) addBlock(now time.Time, failed *failure) {
 	s.planRetry(now, block, failed.lease.worker)
 }
 
-func newBlock(now time.Time, failed *failure) *Block {
-	block := &Block{
+func newBlock(now time.Time, failed *failure) *BlockedRange {
+	block := &BlockedRange{
 		Cause: failed.Outcome, Message: failed.Message, File: failed.File, Since: now,
 		part: failed.Part, reporter: failed.lease.worker, attemptTime: failed.lease.startTime,
 	}
@@ -111,7 +111,7 @@ func newBlock(now time.Time, failed *failure) *Block {
 }
 
 // mergeBlocks returns the block of an aligned range in which a second lease has failed.
-func (s *Scheduler) mergeBlocks(previous, next *Block) *Block {
+func (s *Scheduler) mergeBlocks(previous, next *BlockedRange) *BlockedRange {
 	// Only a round ends or changes a block that rounds observe, unless the lease has found an earlier
 	// obstacle, or has started in the range itself where previous is in a committed one before it.
 	first := s.size.Range(next.index).First
@@ -135,7 +135,7 @@ func (s *Scheduler) mergeBlocks(previous, next *Block) *Block {
 }
 
 // planRetry sets when a lease tries block again, after a failure of w.
-func (s *Scheduler) planRetry(now time.Time, block *Block, w *worker) {
+func (s *Scheduler) planRetry(now time.Time, block *BlockedRange, w *worker) {
 	if block.Cause != protocol.OutcomeNoGoodCopy {
 		block.isConfirmed, block.retryTime = true, now.Add(engineRetryInterval)
 		return
@@ -165,7 +165,7 @@ func (s *Scheduler) confirmUrgentRetry(now time.Time) {
 }
 
 // listUntriedWorkers returns the workers that have neither failed at block nor hung in a retry of it.
-func (s *Scheduler) listUntriedWorkers(now time.Time, block *Block) []*worker {
+func (s *Scheduler) listUntriedWorkers(now time.Time, block *BlockedRange) []*worker {
 	retries := s.listRetries(block.index)
 	for l := range s.iterateLeases(protocol.LeaseFollow) { // No chunk retries the followers' range.
 		if l.Replayed <= block.Boundary {
@@ -180,7 +180,7 @@ func (s *Scheduler) listUntriedWorkers(now time.Time, block *Block) []*worker {
 
 // applyFailedRound follows the round r, in which no worker got a good copy. That
 // confirms the block if the answers are definite, or have not been for transientTimeout.
-func (b *Block) applyFailedRound(now time.Time, r *round, transientTimeout time.Duration) {
+func (b *BlockedRange) applyFailedRound(now time.Time, r *round, transientTimeout time.Duration) {
 	b.attemptTime = r.startTime
 	result, isDefinite := r.selectFailure()
 	if isDefinite {
@@ -233,8 +233,9 @@ func (s *Scheduler) findLowestBlock() int {
 }
 
 // listLowestBlocks returns the first block of replay and that of the header walk, as far as they exist.
-func (s *Scheduler) listLowestBlocks() []*Block {
-	return slices.DeleteFunc([]*Block{s.blocks[s.findLowestBlock()], s.walkBlock}, func(block *Block) bool { return block == nil })
+func (s *Scheduler) listLowestBlocks() []*BlockedRange {
+	return slices.DeleteFunc([]*BlockedRange{s.blocks[s.findLowestBlock()], s.walkBlock},
+		func(block *BlockedRange) bool { return block == nil })
 }
 
 // endBlock forgets the failures in the aligned range with the given index that the stores have now passed.
@@ -248,7 +249,7 @@ func (s *Scheduler) endBlock(index int) {
 	}
 }
 
-func (s *Scheduler) removeBlock(block *Block) {
+func (s *Scheduler) removeBlock(block *BlockedRange) {
 	delete(s.blocks, block.index)
 	s.isSourceRepaired = s.isSourceRepaired || block.Cause == protocol.OutcomeNoGoodCopy
 }
@@ -260,7 +261,9 @@ func (s *Scheduler) isObsolete(index int) bool {
 
 // expireBlocks forgets the failures that no needed ledger depends on. The tip that a follower has failed at may be reported a little later.
 func (s *Scheduler) expireBlocks(now time.Time) {
-	maps.DeleteFunc(s.blocks, func(index int, block *Block) bool { return s.isObsolete(index) && now.Sub(block.Since) > stallTimeout })
+	maps.DeleteFunc(s.blocks, func(index int, block *BlockedRange) bool {
+		return s.isObsolete(index) && now.Sub(block.Since) > stallTimeout
+	})
 	if !s.failedStarts[s.firstNeeded] {
 		s.walker.ForgetFailures(s.findWalkFloor())
 	}
@@ -288,9 +291,13 @@ func (s *Scheduler) advanceRetries(now time.Time) {
 }
 
 // isStale reports whether the last attempt at block began before the sources changed.
-func (s *Scheduler) isStale(block *Block) bool { return block.attemptTime.Before(s.sourceChangeTime) }
+func (s *Scheduler) isStale(block *BlockedRange) bool {
+	return block.attemptTime.Before(s.sourceChangeTime)
+}
 
-func (s *Scheduler) isConfirmed(block *Block) bool { return block.isConfirmed && !s.isStale(block) }
+func (s *Scheduler) isConfirmed(block *BlockedRange) bool {
+	return block.isConfirmed && !s.isStale(block)
+}
 
 // recordAttempt notes that l has failed to pass the blocks in its way.
 func (s *Scheduler) recordAttempt(l *lease) {
@@ -302,7 +309,7 @@ func (s *Scheduler) recordAttempt(l *lease) {
 }
 
 // makeDue lets a lease or a round try b at once.
-func (b *Block) makeDue(now time.Time) {
+func (b *BlockedRange) makeDue(now time.Time) {
 	b.retryTime = now
 	if b.probeTime.After(now) {
 		b.probeTime = now
@@ -326,7 +333,7 @@ func (s *Scheduler) listRetries(index int) []*lease {
 }
 
 // findUrgentRetry returns the lowest block if no round can observe it, and otherwise nil.
-func (s *Scheduler) findUrgentRetry() *Block {
+func (s *Scheduler) findUrgentRetry() *BlockedRange {
 	if block := s.blocks[s.findLowestBlock()]; block != nil && block.part == nil {
 		return block
 	}
@@ -384,7 +391,7 @@ func (s *Scheduler) repeatsFailure(l *lease) bool {
 
 // getReachableBoundary returns the ledger at which the watermark stops before block. A follower walks the headers
 // before it replays, so it may fail far above its last upload, and no chunk replays the ranges from followStart on.
-func (s *Scheduler) getReachableBoundary(block *Block) chain.Sequence {
+func (s *Scheduler) getReachableBoundary(block *BlockedRange) chain.Sequence {
 	index := max(s.size.Index(block.followerNext), s.firstNeeded)
 	if block.followerNext == 0 || index < s.followStart {
 		return block.Boundary
@@ -393,7 +400,7 @@ func (s *Scheduler) getReachableBoundary(block *Block) chain.Sequence {
 }
 
 // ListBlocks returns the blocked points in ascending order, those of the header walk included, from the lowest confirmed one on.
-func (s *Scheduler) ListBlocks() []Block {
+func (s *Scheduler) ListBlocks() []BlockedRange {
 	blocks := s.listWalkBlocks()
 	for index, block := range s.blocks {
 		isInFirstRound := block.isProbed && block.probeTime.IsZero() // Its reporter may be at fault.
@@ -406,7 +413,7 @@ func (s *Scheduler) ListBlocks() []Block {
 	for index := range blocks {
 		blocks[index].IsUnconfirmed = !s.isConfirmed(&blocks[index])
 	}
-	slices.SortStableFunc(blocks, func(a, b Block) int {
+	slices.SortStableFunc(blocks, func(a, b BlockedRange) int {
 		order := cmp.Or(cmp.Compare(a.Boundary, b.Boundary), compareBools(a.IsUnconfirmed, b.IsUnconfirmed))
 		return cmp.Or(order, compareBools(a.walk != nil, b.walk != nil))
 	})

@@ -37,7 +37,7 @@ type round struct {
 	// isTest is true if the round only tests its suspect.
 	isTest bool
 	// Otherwise one of block and snapshot is set. Both are cleared once a probe has passed.
-	block    *Block
+	block    *BlockedRange
 	snapshot *failure
 	// verifiedCheckpoint is the Scheduler's at startTime.
 	verifiedCheckpoint chain.Sequence
@@ -159,7 +159,7 @@ func (s *Scheduler) probeBlocks(now time.Time) {
 	}
 }
 
-func (s *Scheduler) probeBlock(now time.Time, block *Block, size int) {
+func (s *Scheduler) probeBlock(now time.Time, block *BlockedRange, size int) {
 	s.startRound(now, &round{part: *block.part, size: size, block: block}, block.reporter)
 	block.reporter, block.isProbed = nil, true
 }

@@ -103,10 +103,10 @@ type Scheduler struct {
 	workers []*worker // ascending by name
 	holds   []hold
 	orphans []hold // ranges of lost leases; until is when a busy worker takes them
-	blocks  map[int]*Block
+	blocks  map[int]*BlockedRange
 	starts  map[int]*badStart
 	// walkBlock is the lowest block of the header walk, or nil.
-	walkBlock *Block
+	walkBlock *BlockedRange
 	rounds    []*round
 	// failedStarts holds the aligned ranges whose own snapshot has failed, until they are committed.
 	failedStarts map[int]bool
@@ -153,7 +153,7 @@ func New(config Config) *Scheduler {
 		config:          config,
 		size:            config.SegmentSize,
 		walker:          trust.NewWalker(config.Anchors),
-		blocks:          map[int]*Block{},
+		blocks:          map[int]*BlockedRange{},
 		starts:          map[int]*badStart{},
 		failedStarts:    map[int]bool{},
 		rejectionCounts: map[int]int{},

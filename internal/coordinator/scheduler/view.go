@@ -41,7 +41,7 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 	if s.isWaitingForOutage(now) {
 		return false
 	}
-	if slices.ContainsFunc(s.listLowestBlocks(), func(block *Block) bool { return !s.isConfirmed(block) }) {
+	if slices.ContainsFunc(s.listLowestBlocks(), func(block *BlockedRange) bool { return !s.isConfirmed(block) }) {
 		return true
 	}
 	if slices.ContainsFunc(s.rounds, func(r *round) bool { return r.snapshot != nil && !r.snapshot.lease.isRetry }) {
@@ -74,9 +74,10 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 // isWaitingForOutage reports whether a file has failed for a whole transient timeout, and no other work advances either.
 // Each remaining range would otherwise count as work until it had waited for a timeout of its own.
 func (s *Scheduler) isWaitingForOutage(now time.Time) bool {
-	return !s.isCloning && len(s.workers) > 0 && now.Sub(s.activityTime) > outageTimeout && slices.ContainsFunc(s.ListBlocks(), func(block Block) bool {
-		return block.File != nil && block.File.HasAnswer(protocol.AnswerTransient) && now.Sub(block.Since) > outageTimeout
-	})
+	return !s.isCloning && len(s.workers) > 0 && now.Sub(s.activityTime) > outageTimeout &&
+		slices.ContainsFunc(s.ListBlocks(), func(block BlockedRange) bool {
+			return block.File != nil && block.File.HasAnswer(protocol.AnswerTransient) && now.Sub(block.Since) > outageTimeout
+		})
 }
 
 // ListSurplusWorkers returns the workers that a node without work can release:

@@ -95,9 +95,11 @@ func (s *Scheduler) updateWalkBlock(ended *failure) {
 }
 
 // listWalkBlocks returns a block for each of listWalkFailures.
-func (s *Scheduler) listWalkBlocks() (blocks []Block) {
+func (s *Scheduler) listWalkBlocks() (blocks []BlockedRange) {
 	for _, failure := range s.listWalkFailures() {
-		block := Block{Cause: protocol.OutcomeNoGoodCopy, Message: failure.Message, File: failure.File, Since: failure.Since, walk: failure}
+		block := BlockedRange{
+			Cause: protocol.OutcomeNoGoodCopy, Message: failure.Message, File: failure.File, Since: failure.Since, walk: failure,
+		}
 		if s.walkBlock != nil && s.walkBlock.walk.Anchor == failure.Anchor {
 			block = *s.walkBlock
 		}

@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"ledgersync/internal/coordinator/condition"
+	"ledgersync/internal/coordinator/progress"
+	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// updateCondition derives the state, and measures the progress at intervals.
+func (l *leader) updateCondition(now time.Time) {
+	c, workers := &l.condition, l.workers
+	input := condition.Input{
+		Settings: &l.nodeSettings, Reported: l.reported.Ledger, Target: l.getTarget(),
+		VerifiedCheckpoint: workers.verifiedCheckpoint, Blocks: workers.scheduler.ListBlocks(),
+		IsTipKnown: l.network == nil || l.tip.DescribeDoubt(now) == "", IsScheduling: workers.isScheduling,
+		IsRepairing: len(l.prefix.listUnavailableRanges(l.reported.Ledger, 1)) > 0, HasOnlyBackups: l.hasOnlyBackups(),
+		HasNetwork: l.network != nil,
+	}
+	if !engine.ComputesState(l.identity.Engine) {
+		input.HasWholeCheckpoints = true
+	}
+	input.AwaitsSource, input.HasBlocks = l.awaitsCloneSources(now), workers.scheduler.HasBlocks()
+	input.Blocks = append(l.prefix.digestCheck.listBlocks(l.prefix.floor.Ledger), input.Blocks...)
+	input.IsUnproven = l.prefix.digestCheck.holdsBack(l.reported.Ledger)
+	search := l.identityFailure
+	if search.Block != nil {
+		input.Blocks, input.VerifiedCheckpoint = []scheduler.BlockedRange{*search.Block}, search.Block.File.VerifiedCheckpoint
+		input.AwaitsSource = false
+	}
+	previous := c.State
+	if c.Update(now, &input); c.State != previous || l.progress.IsDue(now) {
+		c.HasWork = search.Block == nil && (!workers.isScheduling || workers.scheduler.HasWork(now))
+		workers.releaseWorkers(!c.HasWork && (c.State == protocol.StateSynced || c.State == protocol.StateHalted))
+		if l.updateAbsences(now); l.isReportable && l.isWorking {
+			l.updateDerivedProblems(now, l.nodeSettings.Mirrors)
+		}
+		l.measureProgress(now, l.getTarget())
+	}
+	if l.isReportable {
+		l.timeline.AddSample(l.sampleProgress(now))
+	}
+}
+
+func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
+	m, workers := &l.progress, l.workers
+	m.MeasureRates(now, &l.sourceUse, &l.waits, workers.clonedBytes)
+	m.LedgersCommitted, m.Fraction = workers.scheduler.MeasureCommitted(target)
+	if !workers.isScheduling {
+		m.Fraction = cmp.Or(l.summary.restored.CommittedFraction, m.Fraction) // The survey has yet to weigh the ledgers.
+		return
+	}
+	current := l.takeMeasurement(now, target)
+	if len(current.Remaining.Chunks) > 0 && !l.isSizingInput && len(l.options.CloneSources) == 0 { // a clone should leave the mirrors alone
+		l.isSizingInput = true
+		l.background.Go(func() { l.inputEstimate.Store(l.survey.MeasureInput(l.ctx)) })
+	}
+	m.Update(current)
+	if !current.HasWork || len(workers.sessions) == 0 {
+		return
+	}
+	m.Limit = l.waits.FindLimit(l.options.ReadThrough && !l.sourceUse.IsFetchedByStores(now))
+	// Behind a halt or an outage of the mirrors, the sync ends only after a repair.
+	if len(l.condition.DueBlocks) == 0 && !current.IsOutage {
+		m.UpdateForecast(l.isCompetingForInput())
+	}
+}
+
+// isCompetingForInput reports whether chunks need only the files that measureInput sizes, and share the mirrors'
+// bandwidth. A configured cap gives each worker its own part of that.
+func (l *leader) isCompetingForInput() bool {
+	return engine.ComputesState(l.identity.Engine) && len(l.nodeSettings.MetaSources) == 0 &&
+		!slices.ContainsFunc(l.nodeSettings.Mirrors, func(config protocol.MirrorConfig) bool { return config.MaxMbitPerSecond > 0 })
+}
+
+func (l *leader) takeMeasurement(now time.Time, target chain.Sequence) *progress.Measurement {
+	current := &progress.Measurement{
+		Time: now, Estimate: l.inputEstimate.Load(), Ledgers: float64(l.progress.LedgersCommitted),
+		InventoryCount: l.stores.inventoryCount, MirrorBytes: l.sourceUse.SumBytes() + l.workers.clonedBytes,
+		HasWork: l.condition.HasWork, IsOutage: l.findMirrorOutage(now, l.nodeSettings.Mirrors) != nil,
+	}
+	estimate := *cmp.Or(current.Estimate, &l.workers.estimate)
+	current.Remaining = progress.Backlog{
+		Backlog: l.workers.scheduler.MeasureBacklog(now, estimate, target), ComputeShare: l.waits.GetComputeShare(),
+	}
+	current.Work = estimate.GetWorkThrough(target) - current.Remaining.Work
+	return current
+}
+
+// getCommittedFraction is countCommitted for the share of the work.
+// A new leader has the watermark before it has measured the stores' inventories.
+func (l *leader) getCommittedFraction(target chain.Sequence) float64 {
+	if restored := l.summary.restored.CommittedFraction; restored > 0 && !l.workers.isScheduling {
+		return restored
+	}
+	if !l.prefix.unavailable.IsEmpty() {
+		return l.progress.Fraction
+	}
+	estimate := &l.workers.estimate
+	return max(l.progress.Fraction, estimate.GetWorkThrough(min(l.reported.Ledger, target))/max(estimate.GetWorkThrough(target), 1))
+}
+
+// countCommitted returns the committed ledgers. They are measured at intervals, in which the watermark may pass them.
+func (l *leader) countCommitted() uint64 {
+	if !l.prefix.unavailable.IsEmpty() {
+		return l.progress.LedgersCommitted
+	}
+	return max(l.progress.LedgersCommitted, uint64(l.reported.Ledger))
+}
+
+func (l *leader) sampleProgress(now time.Time) protocol.TimelineSample {
+	return protocol.TimelineSample{
+		Time: now, Watermark: l.reported.Ledger, Target: l.getTarget(), LedgersCommitted: l.countCommitted(),
+		LedgersPerSecond: l.progress.LedgersPerSecond,
+	}
+}
+
+func (l *leader) getTimeline(ctx context.Context, _ *protocol.Empty) (*protocol.Timeline, error) {
+	if err := l.awaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return &protocol.Timeline{Samples: l.timeline.ListSamples(l.sampleProgress(time.Now()))}, nil
+}

@@ -1,0 +1,90 @@
+package networktip
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgersync/internal/coordinator/chaintest"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
+)
+
+func TestOnlyAHealthyAdvancingEndpointWithdrawsATip(t *testing.T) {
+	start := time.Now()
+	late := start.Add(evidenceLifetime + time.Second)
+	for name, test := range map[string]struct {
+		view              View
+		isBelow, expected bool
+	}{
+		"advancing": {View{AnswerTime: late, AnsweredLedger: 101}, true, true},
+		"early":     {View{AnswerTime: start.Add(evidenceLifetime), AnsweredLedger: 101}, true, false},
+		"frozen":    {View{AnswerTime: late, AnsweredLedger: 100}, true, false},
+		"unhealthy": {View{AnswerTime: late, AnsweredLedger: 101, Unhealthy: errors.New("behind")}, true, false},
+		"confirmed": {View{AnswerTime: late, AnsweredLedger: 101}, false, false},
+	} {
+		var withdrawal Withdrawal
+		withdrawal.ApplyView(&View{AnswerTime: start, AnsweredLedger: 100}, true)
+		if actual := withdrawal.ApplyView(&test.view, test.isBelow); actual != test.expected {
+			t.Errorf("%s: expected isWithdrawn=%t, actual %t", name, test.expected, actual)
+		}
+	}
+}
+
+func TestForeignCheckpointThatTheNetworkHasPassedIsCorrected(t *testing.T) {
+	const latest = 640
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var call struct {
+			Params struct{ StartLedger chain.Sequence }
+		}
+		_ = json.NewDecoder(request.Body).Decode(&call)
+		fmt.Fprintf(writer, `{"result":{"id":"%s","sequence":%d,"ledgers":[{"hash":"%s","sequence":%d}]}}`,
+			chaintest.NewTrueAnchor(latest).Hash, latest, chaintest.NewTrueAnchor(call.Params.StartLedger).Hash, call.Params.StartLedger)
+	}))
+	defer server.Close()
+	client, err := tip.NewClient(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	monitor, view := &Monitor{Client: client}, View{Latest: chaintest.NewFalseAnchor(576), Checkpoint: chaintest.NewFalseAnchor(575)}
+	for _, expected := range []chain.Anchor{chaintest.NewTrueAnchor(575), chaintest.NewTrueAnchor(639)} {
+		if monitor.poll(t.Context(), &view, false); view.Checkpoint != expected {
+			t.Fatalf("checkpoint: expected %v, actual %v, %v", expected, view.Checkpoint, view.Err)
+		}
+	}
+}
+
+func TestFailingEndpointKeepsItsLastAnswer(t *testing.T) {
+	current := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"result":{"passphrase":%q,"id":"%s","sequence":639}}`, chaintest.Identity.Passphrase,
+			chaintest.NewTrueAnchor(639).Hash)
+	}))
+	defer current.Close()
+	var latest atomic.Pointer[chain.Anchor]
+	latest.Store(new(chaintest.NewTrueAnchor(511)))
+	lagging := httptest.NewServer(chaintest.NewTipHandler(chaintest.Identity.Passphrase, &latest))
+	defer lagging.Close()
+	client, err := tip.NewClient(current.URL, lagging.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	monitor, view := &Monitor{Client: client}, View{}
+	testutil.WaitUntil(t, "the current endpoint has answered", func() bool {
+		monitor.poll(t.Context(), &view, false)
+		return view.AnsweredLedger == 639
+	})
+	current.Close()
+	for range 3 { // The first poll can return a late answer.
+		monitor.poll(t.Context(), &view, false)
+	}
+	if view.Err != nil || view.AnsweredLedger != 639 {
+		t.Errorf("answeredLedger: expected 639, actual %d and error %v", view.AnsweredLedger, view.Err)
+	}
+}

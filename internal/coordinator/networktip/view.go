@@ -1,0 +1,80 @@
+package networktip
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// View is what the leader knows of the trusted network.
+type View struct {
+	WasPolled bool
+	// Latest is the highest ledger that the network has given, and checkpoint its newest anchored checkpoint.
+	Latest, Checkpoint chain.Anchor
+	// AnsweredLedger is the newest ledger in the last answers of the endpoints, which may be below latest.
+	AnsweredLedger chain.Sequence
+	// AnswerTime is that of the last answer, and AdvanceTime that of the last which raised an earlier latest.
+	AnswerTime, AdvanceTime time.Time
+	// Err is that of the last poll, which has recurred since errorTime.
+	Err       error
+	errorTime time.Time
+	// Unhealthy is set while the endpoint says that it is behind the network itself, as it has since unhealthyTime.
+	Unhealthy     error
+	unhealthyTime time.Time
+	// isRateLimited is true while the endpoints make polls wait.
+	isRateLimited bool
+}
+
+// GetDownDelay returns how long the network may give no answer before it counts as down.
+func (v *View) GetDownDelay() time.Duration {
+	if v.isRateLimited {
+		return evidenceLifetime
+	}
+	return networkDownDelay
+}
+
+// DescribeDoubt returns why latest may not be the network's tip, or "". The text holds no address.
+func (v *View) DescribeDoubt(now time.Time) string {
+	switch {
+	case v.AnswerTime.IsZero():
+		return "the network has not answered yet"
+	case now.Sub(v.AnswerTime) > evidenceLifetime:
+		return fmt.Sprintf("the network has not answered for over %v", evidenceLifetime)
+	case v.Unhealthy != nil:
+		return "the network endpoint reports that it is not current"
+	case !v.AdvanceTime.IsZero() && v.AnswerTime.Sub(v.AdvanceTime) > frozenTipDelay:
+		return fmt.Sprintf("the network endpoint has had no new ledger for over %v", frozenTipDelay)
+	}
+	return ""
+}
+
+// ListProblems returns the failure or the doubt of the last poll, if there is one.
+func (v *View) ListProblems(now time.Time) []protocol.Problem {
+	problem := protocol.Problem{Party: protocol.PartyTrust}
+	switch doubt := v.DescribeDoubt(now); {
+	case v.Err != nil:
+		problem.Time = v.errorTime
+		problem.Message = v.Err.Error()
+	case v.Unhealthy != nil:
+		problem.Time = v.unhealthyTime
+		problem.Message = v.Unhealthy.Error()
+	case v.WasPolled && doubt != "":
+		problem.Time = cmp.Or(v.AdvanceTime, v.AnswerTime)
+		problem.Message = doubt
+	default:
+		return nil
+	}
+	return []protocol.Problem{problem}
+}
+
+// SetRefusal records that the leader has refused a later view because of err.
+func (v *View) SetRefusal(now time.Time, err error) {
+	if v.Err == nil {
+		v.errorTime = now
+	}
+	v.WasPolled = true
+	v.Err = err
+}

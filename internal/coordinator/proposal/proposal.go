@@ -1,0 +1,96 @@
+// Package proposal holds the changes of the record that a leader commits while it syncs.
+package proposal
+
+import (
+	"encoding/json"
+	"slices"
+
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// RecordMarginBytes is left for the changes that follow that of the tail.
+const RecordMarginBytes = 4 << 10
+
+// Proposal is the changes of the record that are due. Each field is nil or empty if it changes nothing.
+//
+// A ledger becomes the watermark in two commits. The first settles its content, so that the stores may mark its
+// segments: a later leader could otherwise stitch other meta. The second follows once the stores can serve it.
+type Proposal struct {
+	Identity *protocol.Identity
+	// ReplicaCount completes settings that have none.
+	ReplicaCount int
+	// Stitched comes with tail.
+	Stitched  *chain.Watermark
+	Tail      protocol.Tail
+	Watermark *chain.Watermark
+	// DrainedStores holds the draining stores whose segments have been moved.
+	DrainedStores []string
+	// ResumedStores holds the removed stores that are draining again, since they have the last copies of some ledgers.
+	ResumedStores []string
+	// ReplacedStores holds the new value of protocol.StoreMember.IsReplaced by name.
+	ReplacedStores map[string]bool
+	Groups         []protocol.RecordedGroup
+}
+
+// IsEmpty reports whether p changes nothing.
+func (p *Proposal) IsEmpty() bool {
+	if p.Stitched != nil || p.Watermark != nil {
+		return false
+	}
+	if p.Identity != nil || p.ReplicaCount > 0 {
+		return false
+	}
+	return len(p.DrainedStores)+len(p.ResumedStores)+len(p.ReplacedStores)+len(p.Groups) == 0
+}
+
+// ApplyTo is idempotent, as consensus.Term.Update requires.
+func (p *Proposal) ApplyTo(record *protocol.Record) error {
+	if p.Identity != nil && record.Identity == (protocol.Identity{}) {
+		record.Identity = *p.Identity
+	}
+	if p.ReplicaCount > 0 && record.Settings.Replicas == 0 {
+		record.Settings.Replicas = p.ReplicaCount
+		record.Settings.Revision++
+	}
+	if p.Stitched != nil && p.Stitched.Ledger > record.Stitched.Ledger {
+		record.Stitched = *p.Stitched
+		record.Tail = p.Tail
+		// The tail only helps a repair, so it must not keep a record with large settings from being committed.
+		if isNearlyFull(record) {
+			record.Tail = protocol.Tail{}
+		}
+	}
+	if p.Watermark != nil && p.Watermark.Ledger > record.Watermark.Ledger {
+		record.Watermark = *p.Watermark
+	}
+	p.applyStoreChanges(record)
+	return nil
+}
+
+func isNearlyFull(record *protocol.Record) bool {
+	encoded, _ := json.Marshal(record)
+	return len(encoded) > consensus.MaxRecordBytes-RecordMarginBytes
+}
+
+func (p *Proposal) applyStoreChanges(record *protocol.Record) {
+	if p.Groups != nil {
+		record.Groups = p.Groups
+		if isNearlyFull(record) {
+			record.Groups = nil
+		}
+	}
+	for index, store := range record.Stores {
+		if isReplaced, isChanged := p.ReplacedStores[store.Name]; isChanged {
+			record.Stores[index].IsReplaced = isReplaced
+		}
+		// The drain may have been cancelled since.
+		if store.State == protocol.MemberDraining && slices.Contains(p.DrainedStores, store.Name) {
+			record.Stores[index].State = protocol.MemberRemoved
+		}
+		if store.State == protocol.MemberRemoved && slices.Contains(p.ResumedStores, store.Name) {
+			record.Stores[index].State = protocol.MemberDraining
+		}
+	}
+}
