@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -90,11 +91,10 @@ func (s *server) mergeAnswers(parts []storeclient.LoadedBucket, query []byte) ([
 // sendSharedReply sends the result of encode, which concurrent requests with the same key share.
 func (s *server) sendSharedReply(response http.ResponseWriter, request *http.Request, key string, encode func() ([]byte, error)) error {
 	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A busy store may exceed the client's stall timeout.
-	shared, err, _ := s.answers.Do(key, func() (any, error) { return encode() })
+	reply, _, err := s.answers.Do(context.Background(), key, func(context.Context) ([]byte, error) { return encode() })
 	if keepAlive.Stop(); err != nil {
 		return err
 	}
-	reply := shared.([]byte)
 	response.Header().Set("Content-Length", fmt.Sprint(len(reply)))
 	output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
 	_, err = transport.CopyBulk(output, struct{ io.Reader }{bytes.NewReader(reply)}) // in pieces, each of which extends the deadline

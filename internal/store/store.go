@@ -19,7 +19,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
+	"resenje.org/singleflight"
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/migration"
@@ -111,7 +111,7 @@ type server struct {
 	cores       *coreslot.Pool
 	lookupCores *coreslot.Pool
 	objectTasks objectTaskTable
-	answers     singleflight.Group // by bucket and query
+	answers     singleflight.Group[string, []byte] // by bucket and query
 
 	mergedReplies *lru.Cache[string, []byte]
 	problems      problemList

@@ -16,7 +16,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
+	"resenje.org/singleflight"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/objectstore"
@@ -73,7 +73,7 @@ type exporter struct {
 	options Options
 	output  *objectstore.Output
 	// inFlight serializes the groups that need the same bucket.
-	inFlight singleflight.Group
+	inFlight singleflight.Group[string, struct{}]
 	// hasPendingMerges is false if the node's state files omit them.
 	hasPendingMerges bool
 	shadows          segment.ShadowCache
@@ -290,8 +290,9 @@ func (e *exporter) fetchState(ctx context.Context, checkpoint *chain.Ledger) (co
 func (e *exporter) exportBuckets(ctx context.Context, hashes []chain.Hash) error {
 	for _, hash := range hashes {
 		path := archive.GetBucketPath(hash)
-		_, err, _ := e.inFlight.Do(path, func() (any, error) {
-			return nil, e.exportFile(ctx, path, func(content io.Reader) error {
+		// No caller returns before the write has ended, so a canceled export leaves no temporary file.
+		_, _, err := e.inFlight.Do(context.WithoutCancel(ctx), path, func(context.Context) (struct{}, error) {
+			return struct{}{}, e.exportFile(ctx, path, func(content io.Reader) error {
 				_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
 				return err
 			})

@@ -62,11 +62,13 @@ func (s *Server) mutateFile(reply *response, file *content, fault scenario.Fault
 		return &content{reader: io.NewSectionReader(file.reader.(io.ReaderAt), 0, sizeBytes), sizeBytes: sizeBytes}, nil
 	}
 	// A hedge or a retry of a slow request joins its mutation, which outlasts the request.
-	data, err, _ := s.mutations.Do(reply.path, func() (any, error) { return s.getMutatedContent(reply, file, fault, variation) })
+	data, _, err := s.mutations.Do(context.Background(), reply.path, func(context.Context) ([]byte, error) {
+		return s.getMutatedContent(reply, file, fault, variation)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return newMemoryContent(data.([]byte)), nil
+	return newMemoryContent(data), nil
 }
 
 func (s *Server) getMutatedContent(reply *response, file *content, fault scenario.FaultKind, variation uint64) ([]byte, error) {

@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
+	"resenje.org/singleflight"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/sim/scenario"
@@ -81,8 +81,8 @@ type Server struct {
 	files     *fileSource
 	lake      *lake // nil if there is none
 	mutated   mutationCache
-	mutations singleflight.Group // by path
-	limiter   *rate.Limiter      // nil without a bandwidth cap
+	mutations singleflight.Group[string, []byte] // by path
+	limiter   *rate.Limiter                      // nil without a bandwidth cap
 	counters  counters
 	control   *http.ServeMux
 	lifetime  context.Context

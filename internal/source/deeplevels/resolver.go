@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
+	"resenje.org/singleflight"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -49,9 +49,8 @@ type Resolver struct {
 
 // resolvedFiles is what the resolvers of both lists share.
 type resolvedFiles struct {
-	fetches singleflight.Group
-	// states holds the *provenLists of checkpoints, and versions the protocols of ledgers.
-	states, versions sync.Map
+	states   ledgerTable[*provenLists] // of checkpoints
+	versions ledgerTable[uint32]       // the protocols of ledgers
 }
 
 // provenLists is a state file without its pending merges. An absent hot archive is empty.
@@ -69,24 +68,34 @@ func (r *Resolver) ForHotArchive() *Resolver {
 	return &hotArchive
 }
 
-// fetchOnce returns the value of ledger in table. Concurrent callers share one call of fetch, and a failure is not kept.
-func fetchOnce[T any](r *Resolver, table *sync.Map, ledger chain.Sequence, fetch func() (T, error)) (T, error) {
-	value, err, _ := r.fetches.Do(fmt.Sprintf("%p %d", table, ledger), func() (any, error) {
-		if value, isKnown := table.Load(ledger); isKnown {
-			return value, nil
+// ledgerTable remembers one value for each ledger.
+type ledgerTable[T any] struct {
+	values  sync.Map
+	fetches singleflight.Group[chain.Sequence, T]
+}
+
+// fetchOnce returns the value of ledger. Concurrent callers share one call of fetch, and a failure is not kept.
+func (t *ledgerTable[T]) fetchOnce(ledger chain.Sequence, fetch func() (T, error)) (T, error) {
+	if value, isKnown := t.values.Load(ledger); isKnown {
+		return value.(T), nil
+	}
+	value, _, err := t.fetches.Do(context.Background(), ledger, func(context.Context) (T, error) {
+		defer t.fetches.Forget(ledger) // Otherwise the group repeats a failure until every waiter has run.
+		if value, isKnown := t.values.Load(ledger); isKnown {
+			return value.(T), nil
 		}
 		value, err := fetch()
 		if err == nil {
-			table.Store(ledger, value)
+			t.values.Store(ledger, value)
 		}
 		return value, err
 	})
-	return value.(T), err
+	return value, err
 }
 
 // AddState spares the fetch of a state file that the caller has verified.
 func (r *Resolver) AddState(state *archive.State) {
-	r.states.Store(state.CurrentLedger, getProvenLevels(state))
+	r.states.values.Store(state.CurrentLedger, getProvenLevels(state))
 }
 
 func getProvenLevels(state *archive.State) *provenLists {
@@ -112,7 +121,7 @@ func (r *Resolver) getState(ctx context.Context, checkpoint chain.Sequence) (*Le
 }
 
 func (r *Resolver) getLists(ctx context.Context, checkpoint chain.Sequence) (*provenLists, error) {
-	return fetchOnce(r, &r.states, checkpoint, func() (*provenLists, error) {
+	return r.states.fetchOnce(checkpoint, func() (*provenLists, error) {
 		headers, err := r.source.GetHeaders(ctx, checkpoint)
 		if err != nil {
 			return nil, err
@@ -148,7 +157,7 @@ func (r *Resolver) HasShadows(ctx context.Context, ledger chain.Sequence, level 
 
 // GetProtocolVersion returns the protocol in the header of a ledger.
 func (r *Resolver) GetProtocolVersion(ctx context.Context, ledger chain.Sequence) (uint32, error) {
-	return fetchOnce(r, &r.versions, ledger, func() (uint32, error) {
+	return r.versions.fetchOnce(ledger, func() (uint32, error) {
 		headers, err := r.source.GetHeaders(ctx, ledger.Checkpoint())
 		if err != nil {
 			return 0, err
