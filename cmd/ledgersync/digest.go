@@ -95,17 +95,17 @@ func runDigest(command *cobra.Command, flags *digestFlags) error {
 // waitForHeader repeats the request while sequence is above the watermark, until timeout has passed.
 func waitForHeader(
 	ctx context.Context, client *nodeclient.Client, sequence chain.Sequence, timeout time.Duration,
-) (nodeclient.Header, error) {
+) (header nodeclient.Header, err error) {
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for {
-		header, err := client.GetHeader(ctx, sequence)
+	isAnswered := wait.Retry(waitContext, wait.Constant(protocol.HeartbeatInterval), func() bool {
+		header, err = client.GetHeader(ctx, sequence)
 		failure, isReply := errors.AsType[*nodeclient.StatusError](err)
-		if isAboveWatermark := isReply && failure.StatusCode == http.StatusConflict; !isAboveWatermark {
-			return header, err
-		}
-		if !wait.Sleep(waitContext, protocol.HeartbeatInterval) {
-			return header, errors.Join(ctx.Err(), err)
-		}
+		isAboveWatermark := isReply && failure.StatusCode == http.StatusConflict
+		return !isAboveWatermark
+	})
+	if !isAnswered {
+		return header, errors.Join(ctx.Err(), err)
 	}
+	return header, err
 }

@@ -27,9 +27,6 @@ func ListNames() []string { return []string{NameReplay, NameMeta, NameNone} }
 // snapshots, closes single ledgers and can follow the tip. Otherwise it copies whole checkpoints.
 func ComputesState(name string) bool { return name != NameNone }
 
-// Executes reports whether the named engine executes the transactions of the protocols that it supports.
-func Executes(name string) bool { return ComputesState(name) && !RequiresMetaSource(name) }
-
 // RequiresMetaSource reports whether the named engine closes every ledger from outside meta.
 func RequiresMetaSource(name string) bool { return name == NameMeta }
 

@@ -51,12 +51,10 @@ func (c *cloneServer) serveBackup(writer http.ResponseWriter, request *http.Requ
 	ctx, finished := request.Context(), make(chan backup.Upload, 1)
 	go func() {
 		var upload backup.Upload
-		err := context.Canceled
-		select {
-		case c.uploadSlots <- struct{}{}:
+		err := c.uploadSlots.Acquire(ctx, 1)
+		if err == nil {
 			upload, err = backup.WriteSegment(ctx, localFiles{segments}, held, output, c.options.Directory)
-			<-c.uploadSlots
-		case <-ctx.Done():
+			c.uploadSlots.Release(1)
 		}
 		if errors.Is(err, segment.ErrCorrupt) { // This read lets the store find the damage and have it repaired.
 			_ = segments.WriteSegment(held, io.Discard, func(int64) {})

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/source/backup"
@@ -42,9 +44,9 @@ type cloneServer struct {
 	*server
 	leader      *transport.LeaderClient
 	peers       *http.Client
-	uploadSlots chan struct{}
+	uploadSlots *semaphore.Weighted
 	// sendSlots admits the writes of files to clones and backups on half of the cores, so that queries find an idle one.
-	sendSlots       chan struct{}
+	sendSlots       *semaphore.Weighted
 	backupLocations backup.Locations
 }
 
@@ -58,8 +60,9 @@ type cloneError struct {
 func (e *cloneError) Error() string { return e.Message }
 
 func (s *server) newCloneHandler(leader *transport.LeaderClient) http.Handler {
-	c := &cloneServer{server: s, leader: leader, peers: transport.NewBulkClient(s.options.Credentials), uploadSlots: make(chan struct{}, maxBackupUploads)}
-	c.sendSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	c := &cloneServer{server: s, leader: leader, peers: transport.NewBulkClient(s.options.Credentials)}
+	c.uploadSlots = semaphore.NewWeighted(maxBackupUploads)
+	c.sendSlots = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	c.backupLocations = backup.OpenLocations(s.options.BackupLocations)
 	context.AfterFunc(s.ctx, c.peers.CloseIdleConnections)
 	mux := http.NewServeMux()
@@ -205,12 +208,12 @@ const sendSlotTimeout = time.Millisecond
 // admittedWriter takes one of sendSlots for each write.
 type admittedWriter struct {
 	destination io.Writer
-	sendSlots   chan struct{}
+	sendSlots   *semaphore.Weighted
 }
 
 func (w admittedWriter) Write(data []byte) (int, error) {
-	w.sendSlots <- struct{}{}
-	release := func() { <-w.sendSlots }
+	_ = w.sendSlots.Acquire(context.Background(), 1) // It fails only if its context ends.
+	release := func() { w.sendSlots.Release(1) }
 	timer := time.AfterFunc(sendSlotTimeout, release)
 	defer func() {
 		if timer.Stop() {

@@ -17,7 +17,8 @@ const (
 	maxChargeBytes = 2 << 20
 )
 
-// creditPool grants credit in order of arrival. It is safe for concurrent use.
+// creditPool grants credit in order of arrival. It is no semaphore, since queries lower its limit without waiting.
+// It is safe for concurrent use.
 type creditPool struct {
 	capacityBytes int64
 

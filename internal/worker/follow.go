@@ -201,11 +201,8 @@ func (f *follower) waitForPublication(anchor chain.Anchor) error {
 	if f.waitForCheckpoint(anchor); f.ctx.Err() != nil || f.node.hasOnlyBackups.Load() {
 		return context.Cause(f.ctx)
 	}
-	for startTime := time.Now(); time.Since(startTime) < publicationGrace; {
-		if f.isPublished(anchor) || !wait.Sleep(f.ctx, retryInterval) {
-			break
-		}
-	}
+	startTime := time.Now()
+	wait.Retry(f.ctx, wait.Constant(retryInterval), func() bool { return time.Since(startTime) >= publicationGrace || f.isPublished(anchor) })
 	return context.Cause(f.ctx)
 }
 

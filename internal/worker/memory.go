@@ -141,7 +141,7 @@ func configureCollector(budgetBytes int64) {
 	}
 }
 
-// byteBudget admits data in order of arrival while its total size fits.
+// byteBudget is a semaphore of bytes that admits data larger than its capacity alone, instead of never.
 type byteBudget struct {
 	capacityBytes int64
 	semaphore     *semaphore.Weighted

@@ -30,11 +30,9 @@ func (l *lease) openWhilePreparing(start chain.Anchor, input *prefetcher) (*repl
 // waitUntilIdle returns true once the lease waits for the stores' buckets and for none of its own, which
 // would compete with further input for the mirrors. It returns false if ctx ends first.
 func (l *lease) waitUntilIdle(ctx context.Context) bool {
-	for l.storeWaitCount.Load() == 0 || l.bucketFetchCount.Load() > 0 {
-		if !wait.Sleep(ctx, protocol.HeartbeatInterval) {
-			return false
-		}
-	}
+	wait.Retry(ctx, wait.Constant(protocol.HeartbeatInterval), func() bool {
+		return l.storeWaitCount.Load() > 0 && l.bucketFetchCount.Load() == 0
+	})
 	return ctx.Err() == nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -22,11 +23,11 @@ type retries struct {
 	kind     problemKind
 	// failingSince is the end of the first failed attempt, which may have waited long for credit or for a load.
 	failingSince time.Time
-	backoff      time.Duration
+	failureCount int
 }
 
 func (w *worker) startRetries(kind problemKind) *retries {
-	return &retries{problems: &w.problems, kind: kind, backoff: minStoreBackoff}
+	return &retries{problems: &w.problems, kind: kind}
 }
 
 // waitAfter waits, after a failure, for the backoff or for a change of the stores. It reports whether ctx is still active.
@@ -36,12 +37,12 @@ func (r *retries) waitAfter(ctx context.Context, storesChanged <-chan struct{}, 
 	} else if time.Since(r.failingSince) > problemDelay && ctx.Err() == nil {
 		r.problems.raiseProblem(r.kind, failure)
 	}
+	r.failureCount++
 	select {
 	case <-storesChanged:
-	case <-time.After(r.backoff):
+	case <-time.After(wait.ComputeBackoff(minStoreBackoff, maxStoreBackoff, r.failureCount)):
 	case <-ctx.Done():
 	}
-	r.backoff = min(2*r.backoff, maxStoreBackoff)
 	return ctx.Err() == nil
 }
 

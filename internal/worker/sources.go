@@ -158,17 +158,14 @@ func findMirrors[T any](sources []partSource[T]) int {
 
 // repeatRead sends the answers of source until one is a good copy, or ctx ends.
 func repeatRead[T any](ctx context.Context, index int, source partSource[T], answers chan<- sourceAnswer[T]) {
-	for failureCount := 1; ; failureCount++ {
+	wait.Retry(ctx, wait.Exponential(retryInterval, maxSourceBackoff), func() bool {
 		value, err := source.read(ctx)
 		select {
 		case answers <- sourceAnswer[T]{index, value, err}:
 		case <-ctx.Done():
-			return
 		}
-		if err == nil || !wait.Sleep(ctx, wait.ComputeBackoff(retryInterval, maxSourceBackoff, failureCount)) {
-			return
-		}
-	}
+		return err == nil
+	})
 }
 
 // combineFailures returns the error that has the answers of all sources, or nil while one is awaited.

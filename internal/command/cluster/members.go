@@ -72,22 +72,19 @@ func RemoveLostMembers(ctx context.Context, credentials *transport.Credentials, 
 }
 
 // waitForStatus returns the first status within coldStartTimeout, or else the last cause for which it was withheld.
-func waitForStatus(ctx context.Context, leader *transport.LeaderClient) (*protocol.Status, error) {
+func waitForStatus(ctx context.Context, leader *transport.LeaderClient) (status *protocol.Status, cause error) {
 	ctx, cancel := context.WithTimeout(ctx, coldStartTimeout)
 	defer cancel()
-	var cause error
-	for {
-		status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
-		if err == nil {
-			return status, nil
-		}
-		if ctx.Err() == nil || cause == nil {
+	wait.Retry(ctx, wait.Constant(maxPollInterval), func() bool {
+		var err error
+		status, err = transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
+		isCutShort := err != nil && ctx.Err() != nil
+		if !isCutShort || cause == nil {
 			cause = err
 		}
-		if !wait.Sleep(ctx, maxPollInterval) {
-			return nil, cause
-		}
-	}
+		return err == nil
+	})
+	return status, cause
 }
 
 // DeclareLost tells every coordinator, since any may lead the cold start, that a member is lost.

@@ -33,8 +33,9 @@ func (d *Directory) WaitForPreviousChildren(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, childExitTimeout)
 	defer cancel()
-	for (slices.ContainsFunc(entries, isLocked) || isAddressInUse(string(address))) && wait.Sleep(ctx, minPollInterval) {
-	}
+	wait.Retry(ctx, wait.Constant(minPollInterval), func() bool {
+		return !slices.ContainsFunc(entries, isLocked) && !isAddressInUse(string(address))
+	})
 }
 
 func isDirectoryLocked(path string) bool {

@@ -181,13 +181,15 @@ func (o *Options) checkNetwork(parent context.Context) (chain.Sequence, error) {
 	}
 	ctx, cancel := context.WithTimeout(parent, startTimeout)
 	defer cancel()
-	latest, err := client.GetLatestAnchor(ctx)
-	for err != nil && !o.IsResuming && wait.Sleep(ctx, retryInterval) {
-		var retryError error
-		if latest, retryError = client.GetLatestAnchor(ctx); retryError == nil || ctx.Err() == nil {
-			err = retryError
+	var latest chain.Anchor
+	wait.Retry(ctx, wait.Constant(retryInterval), func() bool {
+		previousError := err
+		latest, err = client.GetLatestAnchor(ctx)
+		if err != nil && ctx.Err() != nil { // The timeout says less than the failure before it.
+			err = cmp.Or(previousError, err)
 		}
-	}
+		return err == nil || o.IsResuming
+	})
 	switch {
 	case parent.Err() != nil:
 		return 0, parent.Err()
@@ -237,29 +239,32 @@ var addressErrors = []string{"connection refused", "no such host", "certificate"
 func probeMirror(ctx context.Context, config protocol.MirrorConfig) (result probe) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	start := time.Now()
+	wait.Retry(ctx, wait.Constant(retryInterval), func() bool {
+		result = probeMirrorOnce(ctx, config)
+		mayStart := result.isPermanent && !result.lacksFiles
+		return !mayStart || time.Since(start) > startTimeout-2*retryInterval
+	})
 	result.name, _ = mirror.NormalizeURL(config.URL) // NewPool reports its error
-	for start := time.Now(); ; {
-		var err error
-		if result.passphrase, err = readPassphrase(ctx, config); err == nil {
-			return probe{name: result.name, passphrase: result.passphrase}
-		}
-		failure, isAnswered := errors.AsType[*mirror.NoGoodCopyError](err)
-		if !isAnswered || len(failure.Failure.Answers) == 0 {
-			result.problem, result.isPermanent = fmt.Sprintf("no answer: %v", err), false
-			return result
-		}
-		answer := failure.Failure.Answers[0]
-		if answer.Kind != protocol.AnswerTransient {
-			result.problem = fmt.Sprintf("not a history archive: it has no valid %s or %s (%s)", archive.RootStatePath, failure.Failure.Path, answer.Reason)
-			result.isPermanent, result.lacksFiles = true, true
-			return result
-		}
-		result.problem = answer.Reason
-		result.isPermanent = slices.ContainsFunc(addressErrors, func(text string) bool { return strings.Contains(answer.Reason, text) })
-		if !result.isPermanent || time.Since(start) > startTimeout-2*retryInterval || !wait.Sleep(ctx, retryInterval) {
-			return result
-		}
+	return result
+}
+
+func probeMirrorOnce(ctx context.Context, config protocol.MirrorConfig) probe {
+	passphrase, err := readPassphrase(ctx, config)
+	if err == nil {
+		return probe{passphrase: passphrase}
 	}
+	failure, isAnswered := errors.AsType[*mirror.NoGoodCopyError](err)
+	if !isAnswered || len(failure.Failure.Answers) == 0 {
+		return probe{problem: fmt.Sprintf("no answer: %v", err)}
+	}
+	answer := failure.Failure.Answers[0]
+	if answer.Kind != protocol.AnswerTransient {
+		problem := fmt.Sprintf("not a history archive: it has no valid %s or %s (%s)", archive.RootStatePath, failure.Failure.Path, answer.Reason)
+		return probe{problem: problem, isPermanent: true, lacksFiles: true}
+	}
+	isAddressError := slices.ContainsFunc(addressErrors, func(text string) bool { return strings.Contains(answer.Reason, text) })
+	return probe{problem: answer.Reason, isPermanent: isAddressError}
 }
 
 func readPassphrase(ctx context.Context, config protocol.MirrorConfig) (string, error) {

@@ -13,6 +13,7 @@ import (
 // A request fits if as much again, or a quarter of the capacity, stays free, so large requests cannot lock out smaller ones.
 // One request that does not fit runs outside the capacity: the one that has waited longest. So no request needs an idle store.
 // No holder of a grant waits for more, so holders never wait for each other.
+// A semaphore does neither: it admits in order of arrival, and a holder cannot state that its size has changed.
 type Budget struct {
 	capacityBytes int64
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"ledgersync/internal/platform/machine"
@@ -34,8 +35,9 @@ const (
 type limitedListener struct {
 	net.Listener
 	ctx          context.Context
-	slots        chan struct{}
-	streamSlots  chan struct{} // see StartEventStream
+	slots        *semaphore.Weighted
+	streamSlots  *semaphore.Weighted // see StartEventStream
+	streamLimit  int64
 	writeTimeout time.Duration
 
 	mutex sync.Mutex
@@ -44,10 +46,11 @@ type limitedListener struct {
 
 func newLimitedListener(ctx context.Context, listener net.Listener) *limitedListener {
 	descriptorCount, memoryBytes := int64(machine.GetDescriptorLimit()), machine.GetMemoryBytes()
+	streamLimit := min(descriptorCount/3, memoryBytes/memoryPerStreamBytes, maxConnections)
 	return &limitedListener{
 		Listener: listener, ctx: ctx, writeTimeout: defaultWriteTimeout,
-		slots:       make(chan struct{}, min(descriptorCount/4, memoryBytes/memoryPerConnectionBytes, maxConnections)),
-		streamSlots: make(chan struct{}, min(descriptorCount/3, memoryBytes/memoryPerStreamBytes, maxConnections)),
+		slots:       semaphore.NewWeighted(min(descriptorCount/4, memoryBytes/memoryPerConnectionBytes, maxConnections)),
+		streamSlots: semaphore.NewWeighted(streamLimit), streamLimit: streamLimit,
 	}
 }
 
@@ -59,26 +62,24 @@ func StartEventStream(ctx context.Context) (end func(), err error) {
 		return func() {}, nil
 	}
 	if !c.tryMove(c.listener.streamSlots) {
-		return nil, fmt.Errorf("this port has its limit of %d open streams", cap(c.listener.streamSlots))
+		return nil, fmt.Errorf("this port has its limit of %d open streams", c.listener.streamLimit)
 	}
 	return func() { c.tryMove(c.listener.slots) }, nil
 }
 
 // tryMove reports whether the connection now holds one of slots, instead of its previous slot.
-func (c *connection) tryMove(slots chan struct{}) bool {
+func (c *connection) tryMove(slots *semaphore.Weighted) bool {
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
 	if c.isEnded || c.slots == slots {
 		return true
 	}
-	select {
-	case slots <- struct{}{}:
-		<-c.slots
-		c.slots = slots
-		return true
-	default:
+	if !slots.TryAcquire(1) {
 		return false
 	}
+	c.slots.Release(1)
+	c.slots = slots
+	return true
 }
 
 // connection is an accepted TCP connection.
@@ -96,7 +97,7 @@ type connection struct {
 	idleElement *list.Element
 	idleSince   time.Time
 	isEnded     bool
-	slots       chan struct{} // those of the listener in which it holds one
+	slots       *semaphore.Weighted // those of the listener in which it holds one
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -120,18 +121,14 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 
 // acquireSlot reports false if the listener's context ends first.
 func (l *limitedListener) acquireSlot() bool {
-	for {
-		select {
-		case l.slots <- struct{}{}:
-			return true
-		default:
-		}
+	for !l.slots.TryAcquire(1) {
 		if oldest := l.findReplaceable(); oldest != nil {
 			oldest.closeSocket()
 		} else if !wait.Sleep(l.ctx, minIdleTime/25) {
 			return false
 		}
 	}
+	return true
 }
 
 func (l *limitedListener) findReplaceable() *connection {
@@ -179,6 +176,6 @@ func (c *connection) closeSocket() {
 		defer c.listener.mutex.Unlock()
 		c.isEnded = true
 		c.setIdle(false)
-		<-c.slots
+		c.slots.Release(1)
 	})
 }

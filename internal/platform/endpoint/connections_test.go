@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"testing"
+
+	"golang.org/x/sync/semaphore"
 )
 
 func TestIdleConnectionsAreReplacedAtTheLimit(t *testing.T) {
@@ -15,7 +17,7 @@ func TestIdleConnectionsAreReplacedAtTheLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	limited := newLimitedListener(t.Context(), listener)
-	limited.slots = make(chan struct{}, limit)
+	limited.slots = semaphore.NewWeighted(int64(limit))
 	server := &http.Server{Handler: http.NotFoundHandler(), ConnState: limited.trackState}
 	defer server.Close()
 	go func() { _ = server.Serve(limited) }()
@@ -47,7 +49,8 @@ func TestEventStreamsHaveTheirOwnLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	limited := newLimitedListener(t.Context(), listener)
-	limited.slots, limited.streamSlots = make(chan struct{}, 1), make(chan struct{}, 2)
+	limited.slots, limited.streamSlots = semaphore.NewWeighted(1), semaphore.NewWeighted(2)
+	limited.streamLimit = 2
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		end, err := StartEventStream(request.Context())
 		if err != nil {

@@ -91,13 +91,6 @@ func DeriveAdvertisedAddress(listener net.Listener, peers []string) (string, err
 	return "", fmt.Errorf("find the interface that reaches %v: %w", peers, err)
 }
 
-// IncrementPort returns a valid address with the next port.
-func IncrementPort(address string) string {
-	host, port, _ := net.SplitHostPort(address)
-	number, _ := strconv.Atoi(port)
-	return net.JoinHostPort(host, strconv.Itoa(number+1))
-}
-
 // ErrNoLocalAddress may end without a change of the configuration, once DNS answers or an interface has its address.
 var ErrNoLocalAddress = errors.New("none of the addresses belongs to this machine")
 

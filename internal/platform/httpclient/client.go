@@ -119,16 +119,17 @@ type Attempt struct {
 // It returns the last error, or that of ctx.
 func Retry(ctx context.Context, timeout time.Duration, attempt func() Attempt) error {
 	var deadline time.Time
-	for failureCount := 1; ; failureCount++ {
-		result := attempt()
-		if failureCount == 1 || result.HasAdvanced {
+	var result Attempt
+	schedule := func(failureCount int) time.Duration { return min(ComputeBackoff(failureCount+1), time.Until(deadline)) }
+	isDone := wait.Retry(ctx, schedule, func() bool {
+		result = attempt()
+		if deadline.IsZero() || result.HasAdvanced {
 			deadline = time.Now().Add(timeout)
 		}
-		if result.Err == nil || !result.IsTransient || !time.Now().Before(deadline) {
-			return result.Err
-		}
-		if !wait.Sleep(ctx, min(ComputeBackoff(failureCount+1), time.Until(deadline))) {
-			return ctx.Err()
-		}
+		return result.Err == nil || !result.IsTransient || !time.Now().Before(deadline)
+	})
+	if !isDone {
+		return ctx.Err()
 	}
+	return result.Err
 }

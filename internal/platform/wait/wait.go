@@ -31,13 +31,3 @@ func (s Signal) Notify() {
 	default:
 	}
 }
-
-// ComputeBackoff returns the delay after failureCount consecutive failures: first after
-// one, twice as much after each further one, and at most limit.
-func ComputeBackoff(first, limit time.Duration, failureCount int) time.Duration {
-	delay := first
-	for ; failureCount > 1 && delay < limit; failureCount-- {
-		delay *= 2
-	}
-	return min(delay, limit)
-}

@@ -24,11 +24,3 @@ func TestNotificationsMerge(t *testing.T) {
 		t.Fatalf("pending notifications: expected 1, actual %d", actual)
 	}
 }
-
-func TestBackoffDoublesUpToItsLimit(t *testing.T) {
-	for failureCount, expected := range map[int]time.Duration{0: time.Second, 1: time.Second, 3: 4 * time.Second, 7: time.Minute, 1 << 30: time.Minute} {
-		if actual := ComputeBackoff(time.Second, time.Minute, failureCount); actual != expected {
-			t.Errorf("%d failures: expected %v, actual %v", failureCount, expected, actual)
-		}
-	}
-}

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
@@ -52,7 +54,7 @@ type Reply struct {
 
 type handler struct {
 	checker Checker
-	slots   chan struct{}
+	slots   *semaphore.Weighted
 }
 
 // NewHandler serves the checks:
@@ -62,7 +64,7 @@ type handler struct {
 //
 // It applies its own time and concurrency limits.
 func NewHandler(checker Checker) http.Handler {
-	h := &handler{checker: checker, slots: make(chan struct{}, MaxConcurrentRequests)}
+	h := &handler{checker: checker, slots: semaphore.NewWeighted(MaxConcurrentRequests)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+SegmentsPath, h.serveSegments)
 	mux.HandleFunc("GET "+DerivedFilesPath, func(writer http.ResponseWriter, request *http.Request) {
@@ -100,14 +102,12 @@ func (h *handler) serveCheck(writer http.ResponseWriter, request *http.Request, 
 		writeError(writer, http.StatusServiceUnavailable, "unavailable", err.Error())
 		return
 	}
-	select {
-	case h.slots <- struct{}{}:
-		defer func() { <-h.slots }()
-	default:
+	if !h.slots.TryAcquire(1) {
 		writer.Header().Set("Retry-After", "1")
 		writeError(writer, http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("%d checks are running already", MaxConcurrentRequests))
 		return
 	}
+	defer h.slots.Release(1)
 	ctx, cancel := context.WithTimeout(request.Context(), RequestTimeout)
 	defer cancel()
 

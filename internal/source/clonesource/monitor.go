@@ -165,9 +165,8 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 			}
 			// A walk anchors only checkpoints, so the clone would end below this ledger.
 			if ledger := m.options.ContentDigest.Ledger; ledger <= manifest.End.Ledger && !ledger.IsCheckpoint() {
-				for !m.advanceAnchor(callContext, &digestAnchor, ledger) && wait.Sleep(callContext, minPollInterval) {
-					continue // Followers would replay the last ledgers once the view lacks this anchor.
-				}
+				// Followers would replay the last ledgers once the view lacks this anchor.
+				wait.Retry(callContext, wait.Constant(minPollInterval), func() bool { return m.advanceAnchor(callContext, &digestAnchor, ledger) })
 			}
 			cancel()
 		}

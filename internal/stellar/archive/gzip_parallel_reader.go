@@ -42,6 +42,7 @@ type deflatePiece struct {
 var deflatePiecePool = sync.Pool{New: func() any { return new(deflatePiece) }}
 
 // inflateSlots bounds the pieces that the process inflates at once. More would only take the cores from other work.
+// It is a channel because tests in several synctest bubbles share it, and a semaphore cannot wake a waiter of another bubble.
 var inflateSlots = make(chan struct{}, machine.GetCoreCount())
 
 func (p *deflatePiece) inflate() {

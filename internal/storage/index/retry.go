@@ -18,11 +18,11 @@ const (
 )
 
 // retryState is the exponential backoff of work that keeps failing.
-type retryState struct{ delay time.Duration }
+type retryState struct{ failureCount int }
 
 func (r *retryState) increaseDelay() time.Duration {
-	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
-	return r.delay
+	r.failureCount++
+	return wait.ComputeBackoff(minRetryDelay, maxRetryDelay, r.failureCount)
 }
 
 // spaceError reports a file that was not started, because the free space is below its size.

@@ -33,7 +33,7 @@ func (c *check) getKey() *[32]byte { return (*[32]byte)(c.input[32:]) }
 
 // Pool holds what concurrent batch verifications share. It is safe for concurrent use.
 type Pool struct {
-	slots     chan struct{} // one element for each running goroutine
+	slots     chan struct{} // one element for each running goroutine; unlike a semaphore, a wait allocates nothing
 	keys      *keyCache
 	buffers   sync.Pool // of *[maxBatchSignatures]check
 	equations sync.Pool // of *equation
