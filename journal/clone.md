@@ -242,3 +242,11 @@ To cancel that drift, two clones of `public` ran at the same time. The core-seco
 
 What 3b8b471 did not do is the derivation of small buckets, 17% of a worker's time, and the upload with its TLS, about 7% of all. The rest is common: SHA-256 is 28%, and decompression 11%. A wrong guess was that
 keeping a span's blocks made decompression miss the cache: its share against the digest is the same in both versions. Not built: SHA-256 of 16 ledgers at once, for an estimated 10%, which needs assembly.
+
+## Timeouts of a source, and a backup without a manifest
+
+A worker that has never reached a source has a store try for 12 s more before the range is replayed or halts. A following clone asks its sources before it reports a halt, and waits up to 10 s for their answer.
+After a `Retry-After`, the process that received it requests no more segments from that source until then, and the source counts as failing meanwhile. The 503 of a source node itself delays no request for a segment.
+The repair of a lost segment uses the node's own digests in place of `--content-digest`.
+
+Without a valid `backup.json`, a directory gets its new manifest only once the run has reached the end of the last segment. In S3 the run first writes one that names the adjacent segments from ledger 1.

@@ -78,3 +78,19 @@ an unrelated error. Such frames are decoded as a stream.
 
 `sim run --scenario scenarios/public.json --engine meta`, from six faulty lakes with two worker kills, synced in 39.8 s with 906 core-seconds. With execution failing at
 191 ledgers it gave the same content digest at ledger 399,999, as did a run without faults.
+
+## Choosing among sources
+
+A worker has up to 256 requests in flight to each source, so a lake with one ledger an object can supply 5,000 ledgers a second at 50 ms of latency. The batches of a checkpoint come from the source of the first,
+unless another is four times faster. A source that cannot complete a checkpoint is a last resort for a minute.
+
+## Details of the proof
+
+Events that a source backfilled for protocols 20 to 22 are restored to their hashed form before the result's hash is checked. A persistent entry and its TTL must be marked RESTORED together, exactly if the TTL had expired or was evicted.
+The fee less the refund must be `feeCharged`, except for a fee bump at protocol 20, whose `feeCharged` ignores the refund. A contract's statement takes its balances from the end of each ledger and from the events, so it uses no unproven value.
+
+## The repairs of protocol 24
+
+The repaired values come from the hot archive at the end of the upgrade's checkpoint. For an entry that is restored before that end, the value comes from the RESTORED change. That lacks
+`lastModifiedLedgerSeq`, which a built-in table gives for each of the public network's 478 repairs. On another network, the node searches for it, at last in the earlier meta.
+If no source has the end of that checkpoint, a clone or restore takes each archived entry's last write from the earlier meta of its source. On the public network it reads only the ledgers of that table.
