@@ -82,6 +82,17 @@ func (o *roleOptions) run(ctx context.Context, runRole func(context.Context) err
 	return err
 }
 
+// checkListenAddress refuses a malformed address of a port that opens later. address may be empty, or name an inherited socket.
+func checkListenAddress(flagName, address string) error {
+	if address == "" || strings.HasPrefix(address, endpoint.DescriptorPrefix) {
+		return nil
+	}
+	if err := endpoint.CheckAddress(address); err != nil {
+		return newUsageError("%s: %w", flagName, err)
+	}
+	return nil
+}
+
 // openListener listens at address, or if that is empty at defaultAddress or else a free port of its host.
 func openListener(flagName, address, defaultAddress string) (net.Listener, error) {
 	listen := endpoint.Listen

@@ -70,6 +70,9 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	if err := config.CheckNodeID(options.nodeID); err != nil {
 		return newUsageError("%w", err)
 	}
+	if err := checkListenAddress("--listen", options.query.Listen); err != nil {
+		return err
+	}
 	hangups := subscribeToHangups()
 	protection, err := options.query.LoadAccess()
 	if err != nil {
@@ -87,24 +90,22 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	if err := options.resolveAddress(listener); err != nil {
 		return err
 	}
-	queryListener, err := openListener("--listen", options.query.Listen, config.DefaultQueryAddress)
-	if err != nil {
-		return err
-	}
-	defer queryListener.Close()
 	guard, stopGuard, err := options.startGuard(protection, hangups)
 	if err != nil {
 		return err
 	}
 	defer stopGuard()
-	slog.Info("serving queries", "url", protection.FormatURL(queryListener))
 	return options.run(ctx, func(ctx context.Context) error {
 		return store.Run(ctx, store.Options{
 			NodeID: options.nodeID, Name: options.name, Directory: options.directory, Listener: listener, Address: options.advertise,
 			Zone: options.zone, Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
-			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations, RequestMemoryBytes: queryBytes,
-			ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
+			BackupLocations: options.query.BackupLocations, RequestMemoryBytes: queryBytes,
+			ListenForQueries: func() (net.Listener, error) {
+				return openListener("--listen", options.query.Listen, config.DefaultQueryAddress)
+			},
+			ServeQueries: func(ctx context.Context, queryListener net.Listener, source *reader.Reader, cloneHandler http.Handler) error {
+				slog.Info("serving queries", "url", protection.FormatURL(queryListener))
 				handler := query.NewHandler(source, query.Options{
 					Guard: guard, CloneHandler: cloneHandler, CORSOrigins: protection.CORSOrigins, MemoryBytes: queryBytes,
 				})
@@ -183,12 +184,4 @@ func (o *storeOptions) resolveAddress(listener net.Listener) (err error) {
 		}
 	}
 	return nil
-}
-
-// getPublicPort returns the port of listener, or 0 if it is on loopback.
-func getPublicPort(listener net.Listener) int {
-	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() {
-		return address.Port
-	}
-	return 0
 }

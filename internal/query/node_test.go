@@ -147,7 +147,7 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 		err := store.Run(t.Context(), store.Options{
 			Name: "store", Directory: directory, Listener: storeListener, Coordinators: []string{leaderListener.Addr().String()}, Credentials: credentials,
 			NodeID: "node", NewMember: func(consensus.Options) store.GroupMember { return member },
-			ServeQueries: func(_ context.Context, backend *reader.Reader, _ http.Handler) error {
+			ServeQueries: func(_ context.Context, _ net.Listener, backend *reader.Reader, _ http.Handler) error {
 				member.reader.Store(backend)
 				readers <- backend
 				return nil

@@ -92,7 +92,7 @@ func (s *server) addCloneRoutes(mux *http.ServeMux) {
 	mux.Handle(clonesource.PathPrefix, s.cloneHandler)
 	mux.HandleFunc("POST "+clonesource.RelayPath, s.serveCloneRelay)
 	mux.HandleFunc("GET "+queryAddressPath, func(writer http.ResponseWriter, _ *http.Request) {
-		_ = writeCloneReply(writer, getQueryAddress(s.options.Address, s.options.QueryPort))
+		_ = writeCloneReply(writer, getQueryAddress(s.options.Address, int(s.queryPort.Load())))
 	})
 }
 

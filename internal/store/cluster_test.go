@@ -331,7 +331,7 @@ func (c *testCluster) runStore(options store.Options, coordinatorAddress string)
 	options.Listener = s.host.listener
 	options.Coordinators = []string{coordinatorAddress}
 	options.Credentials = c.credentials.WithDialer(s.host.dial)
-	options.ServeQueries = func(_ context.Context, r *reader.Reader, _ http.Handler) error {
+	options.ServeQueries = func(_ context.Context, _ net.Listener, r *reader.Reader, _ http.Handler) error {
 		readers <- r
 		return nil
 	}

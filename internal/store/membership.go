@@ -157,6 +157,7 @@ func (s *server) getSegmentOptions(identity protocol.Identity) segmentstore.Opti
 }
 
 func (s *server) openSegments(identity protocol.Identity) error {
+	startTime := time.Now()
 	segments, err := segmentstore.Open(s.getSegmentOptions(identity))
 	if err != nil {
 		return err
@@ -167,7 +168,8 @@ func (s *server) openSegments(identity protocol.Identity) error {
 	close(s.hasIdentity)
 	s.background.Go(func() { segments.PreloadIndex(s.ctx, machine.GetMemoryBytes()/preloadDivisor) })
 	segmentCount, storedBytes := segments.GetUsage()
-	s.logger.Info("store opened", "directory", s.options.Directory, "segments", segmentCount, "bytes", storedBytes)
+	s.logger.Info("store opened", "directory", s.options.Directory, "segments", segmentCount, "bytes", storedBytes,
+		"duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
 }
 

@@ -70,11 +70,12 @@ type Options struct {
 	Address      string
 	Coordinators []string // host:port
 	Credentials  *transport.Credentials
-	// ServeQueries, if not nil, runs beside the store until its context ends. An error stops the store.
-	// cloneHandler serves clonesource.PathPrefix, and leaves authentication to the caller.
-	ServeQueries func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error
-	// QueryPort is the port of the query endpoint if other machines reach it at the host of Address, and otherwise 0.
-	QueryPort int
+	// ListenForQueries, if not nil, opens the query port. Run calls it only once the store can answer, so that until then
+	// clients are refused and use another store, instead of waiting in the accept queue. Run closes the listener.
+	ListenForQueries func() (net.Listener, error)
+	// ServeQueries, if not nil, runs beside the store until its context ends. An error stops the store. listener is
+	// nil without ListenForQueries. cloneHandler serves clonesource.PathPrefix, and leaves authentication to the caller.
+	ServeQueries func(ctx context.Context, listener net.Listener, source *reader.Reader, cloneHandler http.Handler) error
 	// BackupLocations holds the directories and S3 prefixes that a client may have this store upload a backup to.
 	BackupLocations []string
 	// Registerer, if not nil, receives the store's metrics.
@@ -126,6 +127,7 @@ type server struct {
 	// cloneSourceURLs is protocol.Settings.CloneSources, or nil before the first settings.
 	cloneSourceURLs atomic.Pointer[[]string]
 	cloneHandler    http.Handler
+	queryPort       atomic.Int32 // the getPublicPort of the query listener, or 0 before it is open
 	found           atomic.Pointer[clonesource.Directory]
 	// hasSetAside is true if found lacks a file of its directory.
 	hasSetAside atomic.Bool
@@ -203,18 +205,6 @@ func run(ctx context.Context, options Options) error {
 	s.startMaintenance()
 	<-ctx.Done()
 	return group.Wait()
-}
-
-func (s *server) serveQueries(ctx context.Context) error {
-	joinContext, cancel := context.WithTimeout(ctx, joinTimeout)
-	defer cancel()
-	for _, condition := range []chan struct{}{s.hasRecord, s.hasIdentity} {
-		select {
-		case <-condition:
-		case <-joinContext.Done():
-		}
-	}
-	return s.options.ServeQueries(ctx, s.reader, s.cloneHandler)
 }
 
 func openServer(ctx context.Context, options Options, directory *nodestate.Directory, leader *transport.LeaderClient) (*server, error) {

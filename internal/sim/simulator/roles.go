@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 
@@ -90,16 +91,16 @@ func (i *incarnation) runCoordinator(ctx context.Context, credentials *transport
 }
 
 func (i *incarnation) runStore(ctx context.Context, credentials *transport.Credentials) error {
-	listener, listenError := i.listenInternally(ctx)
-	queryListener, queryListenError := i.sockets.Listen(queryPort)
-	if err := errors.Join(listenError, queryListenError); err != nil {
+	listener, err := i.listenInternally(ctx)
+	if err != nil {
 		return err
 	}
 	return store.Run(ctx, store.Options{
 		NodeID: i.node.nodeID, Name: i.process.Name, Zone: i.process.Zone, Directory: i.process.Directory, FS: i.files, Listener: listener,
 		Coordinators: i.node.listAddresses(cluster.RoleCoordinator), Credentials: credentials, Registerer: i.registry,
 		BucketCacheBytes: bucketCacheBytes, RequestMemoryBytes: queryMemoryBytes,
-		ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
+		ListenForQueries: func() (net.Listener, error) { return i.sockets.Listen(queryPort) },
+		ServeQueries: func(ctx context.Context, queryListener net.Listener, source *reader.Reader, cloneHandler http.Handler) error {
 			options := query.Options{CloneHandler: cloneHandler, MemoryBytes: queryMemoryBytes}
 			return endpoint.Serve(ctx, queryListener, nil, query.InstrumentHandler(query.NewHandler(source, options), i.registry))
 		},
