@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// searchBatchSize is the number of key sets in one call to the stores.
-	searchBatchSize = 256
+	// The number of key sets in one call to the stores is within these bounds. A store reads their index pages one after another.
+	minSearchBatchSize = 16
+	maxSearchBatchSize = 256
 	// readBatchSize is the most ledgers in one call to the stores. Reading them must take less than the delay of a hedged request.
 	readBatchSize = 8
 	// maxBulkReads replaces maxParallelReads in a request for many accounts, which has costOfBulkReads.
@@ -113,10 +114,11 @@ func (h *Handler) searchNewest(ctx context.Context, keySets []index.KeySet, asOf
 }
 
 // searchInBatches calls search in parallel for batches, each of which has neighboring keys, and merges the results.
+// It spreads keySets over all parallel calls, so that on a slow disk a smaller request takes less time, as a client that retries expects.
 func searchInBatches(ctx context.Context, keySets []index.KeySet,
 	search func(context.Context, []index.KeySet) (map[index.Key]chain.Sequence, error),
 ) (map[index.Key]chain.Sequence, error) {
-	if len(keySets) <= searchBatchSize {
+	if len(keySets) <= minSearchBatchSize {
 		return search(ctx, keySets)
 	}
 	keySets = slices.SortedFunc(slices.Values(keySets), func(a, b index.KeySet) int { return cmp.Compare(a.Key.Prefix, b.Key.Prefix) })
@@ -124,7 +126,8 @@ func searchInBatches(ctx context.Context, keySets []index.KeySet,
 	newest := make(map[index.Key]chain.Sequence, len(keySets))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxBulkReads)
-	for batch := range slices.Chunk(keySets, searchBatchSize) {
+	batchSize := min(max(1+len(keySets)/maxBulkReads, minSearchBatchSize), maxSearchBatchSize)
+	for batch := range slices.Chunk(keySets, batchSize) {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err

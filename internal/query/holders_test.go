@@ -20,10 +20,11 @@ import (
 
 const removedLineCount = 1000
 
-// removedLinesBackend has removedLineCount removed trust lines. The lookup of each takes lookupDuration.
+// removedLinesBackend has removedLineCount removed trust lines. The lookup of each takes lookupDuration, and one runs at a time.
 type removedLinesBackend struct {
 	query.Backend
 	lookupDuration time.Duration
+	diskMutex      *wait.Mutex // also guards isRead
 	isRead         map[index.KeySet]bool
 }
 
@@ -39,6 +40,8 @@ func (removedLinesBackend) SearchHolders(_ context.Context, _ ledgerview.Asset, 
 }
 
 func (b removedLinesBackend) SearchNewest(ctx context.Context, keySets []index.KeySet, _ chain.Sequence) (map[index.Key]chain.Sequence, error) {
+	b.diskMutex.Lock()
+	defer b.diskMutex.Unlock()
 	if !wait.Sleep(ctx, time.Duration(len(keySets))*b.lookupDuration) {
 		return nil, ctx.Err()
 	}
@@ -51,7 +54,7 @@ func (b removedLinesBackend) SearchNewest(ctx context.Context, keySets []index.K
 func TestPagesOfHoldersAdvanceOnASlowStore(t *testing.T) {
 	for _, lookupDuration := range []time.Duration{30 * time.Millisecond, 70 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			backend := removedLinesBackend{lookupDuration: lookupDuration, isRead: map[index.KeySet]bool{}}
+			backend := removedLinesBackend{lookupDuration: lookupDuration, diskMutex: new(wait.Mutex), isRead: map[index.KeySet]bool{}}
 			handler := query.NewHandler(backend, query.Options{})
 			path := "/v1/assets/USD:" + keypair.Root("issuer").Address() + "/holders?kinds=trust_lines&ledger=5&limit=32&cursor="
 			for cursor := new(string); cursor != nil; {
