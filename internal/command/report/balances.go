@@ -2,6 +2,7 @@ package report
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -163,15 +164,16 @@ func WriteHolders(ctx context.Context, client *nodeclient.Client, asset string, 
 	text := appendBalanceHeader(hasSource)
 	err = readPages(ctx, client, "/v1/assets/"+url.PathEscape(asset)+"/holders", parameters, pageSize, func(page object) error {
 		var holders, otherHolders []balance
-		if err := page.decodeField("holders", &holders); err != nil {
+		err := errors.Join(page.decodeField("holders", &holders), page.decodeField("other_holders", &otherHolders),
+			page.decodeField("notes", &notes))
+		if err != nil {
 			return err
 		}
-		_, _ = page.decodeField("other_holders", &otherHolders), page.decodeField("notes", &notes) // An earlier release has neither.
 		ledger := page.getText("ledger")
 		for _, holder := range append(holders, otherHolders...) {
 			text = holder.appendCSV(text, ledger, holder.AccountID, hasSource)
 		}
-		_, err := output.Write(text)
+		_, err = output.Write(text)
 		text = text[:0]
 		return err
 	})

@@ -24,7 +24,10 @@ func TestBatchesShrinkUntilTheNodeAnswersInTime(t *testing.T) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		reply := map[string]any{"accounts": make([]struct{}, len(body.Accounts)), "holders": make([]struct{}, min(limit, rowCount-offset))}
+		reply := map[string]any{
+			"accounts": make([]struct{}, len(body.Accounts)), "holders": make([]struct{}, min(limit, rowCount-offset)),
+			"other_holders": []struct{}{}, "notes": []string{},
+		}
 		if offset+limit < rowCount {
 			reply["next_cursor"] = fmt.Sprint(offset + limit)
 		}
