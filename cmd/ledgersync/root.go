@@ -13,6 +13,7 @@ import (
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/migration/configfile"
 )
 
 func newRootCommand() *cobra.Command {
@@ -86,7 +87,7 @@ func newSimCommand() *cobra.Command {
 // explainRemovedFlag replaces the error for a flag of an earlier release by one that names the upgrade step.
 func explainRemovedFlag(_ *cobra.Command, err error) error {
 	if unknown, isUnknown := errors.AsType[*pflag.NotExistError](err); isUnknown {
-		return cmp.Or(config.CheckRemovedFlag("--"+unknown.GetSpecifiedName(), unknown.GetSpecifiedName()), err)
+		return cmp.Or(configfile.CheckRemovedFlag("--"+unknown.GetSpecifiedName(), unknown.GetSpecifiedName()), err)
 	}
 	return err
 }

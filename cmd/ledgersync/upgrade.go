@@ -11,6 +11,7 @@ import (
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/migration"
+	"ledgersync/internal/migration/configfile"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
 )
@@ -51,7 +52,7 @@ func runUpgrade(command *cobra.Command, configPath string, directories []string)
 	if err != nil {
 		return newUsageError("--data: %w", err)
 	}
-	identity := config.Identity{NodeID: node.NodeID, StoreNames: node.StoreNames}
+	identity := configfile.Identity{NodeID: node.NodeID, StoreNames: node.StoreNames}
 	if configPath == "" {
 		if !identity.IsComplete() {
 			return errNoMembers
@@ -76,17 +77,17 @@ func runUpgrade(command *cobra.Command, configPath string, directories []string)
 }
 
 // upgradeConfiguration gives the file at path the keys of node that it lacks, and returns the keys that it then has.
-func upgradeConfiguration(command *cobra.Command, path string, node *migration.Node) (identity config.Identity, _ error) {
+func upgradeConfiguration(command *cobra.Command, path string, node *migration.Node) (identity configfile.Identity, _ error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return identity, newUsageError("--config: %w", err)
 	}
-	listedNames, err := config.ReadMembersFile(path)
+	listedNames, err := configfile.ReadMembersFile(path)
 	if err != nil {
 		return identity, err
 	}
-	stored := config.Identity{NodeID: node.NodeID, StoreNames: addUnknownNames(node.StoreNames, listedNames, &node.Record)}
-	upgraded, identity, err := config.Upgrade(content, stored)
+	stored := configfile.Identity{NodeID: node.NodeID, StoreNames: addUnknownNames(node.StoreNames, listedNames, &node.Record)}
+	upgraded, identity, err := configfile.Upgrade(content, stored)
 	switch {
 	case err != nil:
 		return identity, newUsageError("--config %s: %w", path, err)

@@ -5,6 +5,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -15,10 +16,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/pflag"
 
+	"ledgersync/internal/migration/configfile"
 	"ledgersync/internal/platform/textfile"
 	"ledgersync/internal/source/objectstore"
 )
@@ -72,10 +75,8 @@ func Apply(flags *pflag.FlagSet, section string, schema Schema) error {
 }
 
 func applyEnvironment(flags *pflag.FlagSet) (err error) {
-	for name := range removedFlags {
-		if variable := GetVariableName(name); os.Getenv(variable) != "" {
-			return CheckRemovedFlag("the variable "+variable, name)
-		}
+	if err := configfile.CheckRemovedVariables(GetVariableName); err != nil {
+		return err
 	}
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := GetVariableName(flag.Name)
@@ -112,7 +113,7 @@ func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error 
 	if err != nil {
 		return err
 	}
-	if err := checkRemovedKeys(document); err != nil {
+	if err := configfile.CheckRemovedKeys(document); err != nil {
 		return err
 	}
 	if unknown := findUnknownKeys(document, schema); len(unknown) > 0 {
@@ -180,10 +181,23 @@ func readDocument(path string) (map[string]any, error) {
 	var document map[string]any
 	err = toml.Unmarshal(content, &document)
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, column := syntax.Position()
-		return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)
+		return nil, explainSyntaxError(content, syntax)
 	}
 	return document, err
+}
+
+// explainSyntaxError adds the position. It names a character outside ASCII itself, since the parser reports only its first byte.
+func explainSyntaxError(content []byte, syntax *toml.DecodeError) error {
+	line, column := syntax.Position()
+	var character rune
+	if lines := bytes.Split(content, []byte("\n")); line <= len(lines) && column <= len(lines[line-1]) {
+		character, _ = utf8.DecodeRune(lines[line-1][column-1:])
+	}
+	if character >= utf8.RuneSelf && character != utf8.RuneError {
+		return fmt.Errorf("line %d, column %d: unexpected character %#U; outside a string, use only ASCII spaces and quotes",
+			line, column, character)
+	}
+	return fmt.Errorf("line %d, column %d: %w", line, column, syntax)
 }
 
 func findFlag(flags *pflag.FlagSet, key string) *pflag.Flag {

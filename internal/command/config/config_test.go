@@ -85,6 +85,8 @@ func TestApplyNamesTheInvalidKey(t *testing.T) {
 		"stores = [1, 2]":                     "stores is an array",
 		"transient_timeout = 5":               `transient_timeout is "5"`,
 		"\nstores = = 1":                      "line 2",
+		"\nstores =\u00a01":                   "line 2, column 9: unexpected character U+00A0",
+		"engine = “replay”":                   "line 1, column 10: unexpected character U+201C",
 		strings.Repeat("#", maxFileBytes+1):   "exceeds the limit",
 	} {
 		if _, err := load(t, writeFile(t, content)); err == nil || !strings.Contains(err.Error(), expected) {

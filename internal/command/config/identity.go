@@ -10,12 +10,12 @@ import (
 	"unicode"
 
 	"github.com/spf13/pflag"
+
+	"ledgersync/internal/migration/configfile"
 )
 
 const (
 	maxNameBytes = 255
-	// upgradeAdvice ends the refusal of a configuration of an earlier release.
-	upgradeAdvice = "for a cluster of an earlier release, stop every process and run 'ledgersync upgrade --config FILE --data DIR'"
 )
 
 // GenerateNodeID returns the node_id of a new node.
@@ -32,7 +32,7 @@ func AddNodeIDFlag(flags *pflag.FlagSet, nodeID *string) {
 // CheckNodeID returns an error that names the remedy unless nodeID is valid.
 func CheckNodeID(nodeID string) error {
 	if nodeID == "" {
-		return errors.New("--node-id is required; 'ledgersync init' writes node_id for a new cluster; " + upgradeAdvice)
+		return errors.New("--node-id is required; 'ledgersync init' writes node_id for a new cluster; " + configfile.UpgradeAdvice)
 	}
 	return CheckName("--node-id", nodeID)
 }
@@ -51,7 +51,7 @@ func CheckName(subject, name string) error {
 func (n *Node) RequireStoreNames() error {
 	if len(n.StoreNames) == 0 {
 		return errors.New("--store-names is required, since a count no longer selects the members; " +
-			"'ledgersync init --stores N' writes store_names for a new cluster; " + upgradeAdvice)
+			"'ledgersync init --stores N' writes store_names for a new cluster; " + configfile.UpgradeAdvice)
 	}
 	return nil
 }

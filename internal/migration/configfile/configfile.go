@@ -1,4 +1,5 @@
-package config
+// Package configfile knows the settings that only an earlier release had, and converts its configuration file.
+package configfile
 
 import (
 	"encoding/json"
@@ -14,6 +15,9 @@ import (
 
 	"ledgersync/internal/platform/textfile"
 )
+
+// UpgradeAdvice ends the refusal of a configuration of an earlier release.
+const UpgradeAdvice = "for a cluster of an earlier release, stop every process and run 'ledgersync upgrade --config FILE --data DIR'"
 
 // removedFlags holds, by name, why a setting of an earlier release no longer exists.
 var removedFlags = map[string]string{
@@ -31,15 +35,25 @@ func CheckRemovedFlag(subject, flagName string) error {
 	if !isRemoved {
 		return nil
 	}
-	return fmt.Errorf("%s was removed: %s. Delete it; %s", subject, reason, upgradeAdvice)
+	return fmt.Errorf("%s was removed: %s. Delete it; %s", subject, reason, UpgradeAdvice)
 }
 
-// checkRemovedKeys applies CheckRemovedFlag to the keys of table and of its sections.
-func checkRemovedKeys(table map[string]any) error {
+// CheckRemovedVariables applies CheckRemovedFlag to the environment. getVariableName returns the variable of a flag.
+func CheckRemovedVariables(getVariableName func(flagName string) string) error {
+	for name := range removedFlags {
+		if variable := getVariableName(name); os.Getenv(variable) != "" {
+			return CheckRemovedFlag("the variable "+variable, name)
+		}
+	}
+	return nil
+}
+
+// CheckRemovedKeys applies CheckRemovedFlag to the keys of table and of its sections.
+func CheckRemovedKeys(table map[string]any) error {
 	for key, value := range table {
 		err := CheckRemovedFlag("the key "+key, key)
 		if section, isTable := value.(map[string]any); isTable {
-			err = checkRemovedKeys(section)
+			err = CheckRemovedKeys(section)
 		}
 		if err != nil {
 			return err
@@ -60,13 +74,15 @@ func (i Identity) IsComplete() bool { return i.NodeID != "" && len(i.StoreNames)
 // Format returns the TOML lines of the keys that are set.
 func (i Identity) Format() string {
 	var text strings.Builder
+	encoder := json.NewEncoder(&text) // Strings and lists of them are the same in JSON and TOML, and always encodable.
+	encoder.SetEscapeHTML(false)
 	if i.NodeID != "" {
-		value, _ := formatTOML(i.NodeID) // A string is always encodable.
-		fmt.Fprintf(&text, "node_id = %s\n", value)
+		text.WriteString("node_id = ")
+		_ = encoder.Encode(i.NodeID)
 	}
 	if len(i.StoreNames) > 0 {
-		value, _ := formatTOML(i.StoreNames)
-		fmt.Fprintf(&text, "store_names = %s\n", value)
+		text.WriteString("store_names = ")
+		_ = encoder.Encode(i.StoreNames)
 	}
 	return text.String()
 }
@@ -119,7 +135,7 @@ func Upgrade(content []byte, stored Identity) (upgraded []byte, result Identity,
 	if err := toml.Unmarshal([]byte(text), &document); err != nil {
 		return nil, result, fmt.Errorf("add these lines by hand, since the result would be invalid (%w):\n%s", err, added.Format())
 	}
-	return []byte(text), result, checkRemovedKeys(document)
+	return []byte(text), result, CheckRemovedKeys(document)
 }
 
 var (
@@ -135,7 +151,7 @@ func commentOutRemovedKeys(text string) string {
 	for index, line := range lines {
 		isRemoved := openBracketCount > 0
 		if match := keyPattern.FindStringSubmatch(line); match != nil {
-			isRemoved = CheckRemovedFlag(match[1], match[1]) != nil || match[1] == "stores" && section != SyncSection
+			isRemoved = CheckRemovedFlag(match[1], match[1]) != nil || match[1] == "stores" && section != "sync"
 		} else if match := sectionPattern.FindStringSubmatch(line); match != nil && !isRemoved {
 			section = match[1]
 		}

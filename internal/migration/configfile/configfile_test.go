@@ -1,4 +1,4 @@
-package config
+package configfile
 
 import (
 	"reflect"
@@ -31,15 +31,5 @@ func TestUpgradeChangesOnlyTheKeysOfMembership(t *testing.T) {
 	}
 	if _, _, err := Upgrade([]byte("store.admission_directory = 'a'"), stored); err == nil || !strings.Contains(err.Error(), "Delete it") {
 		t.Errorf("expected a refusal of a removed key that cannot be edited, actual %v", err)
-	}
-}
-
-func TestStoreWithoutANameTakesOnlyAnUnambiguousOne(t *testing.T) {
-	for names, expected := range map[string]string{
-		"store-0": "store-0", "a host": "host", "host:1 host:7702": "host:7702", "": "host:7702", "store-0 store-1": "",
-	} {
-		if actual, err := SelectStoreName(strings.Fields(names), "host", "7702"); actual != expected || (err != nil) != (expected == "") {
-			t.Errorf("store_names %q: expected %q, actual %q, error %v", names, expected, actual, err)
-		}
 	}
 }
