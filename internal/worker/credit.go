@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxBacklog is the backlog of a replica group up to which an upload looks for no other.
-	maxBacklog = 500 * time.Millisecond
+	maxBacklog = 2 * protocol.HeartbeatInterval
 	// backlogTimeout keeps the requests to a frozen zone, which most groups have a store in, within one stall timeout of an upload.
 	backlogTimeout = storeclient.DefaultStallTimeout / maxComparedGroupCount
 	// maxComparedGroupCount bounds the requests for one upload while every store has a backlog.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
@@ -17,7 +18,7 @@ import (
 // of an object that lags behind its source is raced by one to another store, the rival. See journal/large-objects.md.
 const (
 	// raceInterval is the time over which the rate of a transfer is measured.
-	raceInterval = 2 * time.Second
+	raceInterval = httpclient.StallTimeout / 5
 	// maxObjectLag is how long a transfer may need for the bytes that its source has already.
 	maxObjectLag = 4 * raceInterval
 	// maxRivalLagRatio is the part of the first transfer's lag up to which a rival continues.

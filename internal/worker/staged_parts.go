@@ -13,11 +13,12 @@ import (
 	"ledgersync/internal/source/deeplevels"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
 // stagingDelay is how long a large snap may lag before its inputs are asked. It keeps a small state from loading both.
-const stagingDelay = 500 * time.Millisecond
+const stagingDelay = 2 * protocol.HeartbeatInterval
 
 // stagedPart is a deep bucket that answers lookups. A large snap takes a store half a minute to load, or
 // minutes on a slow one. Until then its inputs answer for it: they hold the same changes, and load four times as fast.

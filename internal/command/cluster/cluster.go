@@ -35,7 +35,7 @@ const (
 
 const (
 	// stopGracePeriod is how long a store or coordinator has to stop. Both are crash-safe.
-	stopGracePeriod = 2 * time.Second
+	stopGracePeriod = 8 * protocol.HeartbeatInterval
 	minPollInterval = maxPollInterval / 25
 	maxPollInterval = protocol.HeartbeatInterval
 	maxCoordinators = 3

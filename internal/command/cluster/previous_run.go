@@ -8,17 +8,17 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
 	// runningFileName holds the shared query address while children may run.
 	runningFileName = "running"
 	// childExitTimeout bounds the wait for an address that another program may have taken.
-	childExitTimeout = 5 * time.Second
+	childExitTimeout = 4 * protocol.FailureTimeout
 )
 
 // WaitForPreviousChildren waits until the children of a killed supervisor have released the query port and their directories.

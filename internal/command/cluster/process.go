@@ -13,11 +13,12 @@ import (
 	"time"
 
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
 	// A process that exits by itself sooner than stableDuration is restarted with a growing delay.
-	stableDuration  = 5 * time.Second
+	stableDuration  = 4 * protocol.FailureTimeout
 	minRestartDelay = 20 * time.Millisecond
 	maxRestartDelay = stableDuration
 	// maxStartFailures is how often a process may fail before it was ever stable.

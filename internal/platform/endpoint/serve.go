@@ -7,13 +7,15 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"ledgersync/internal/platform/httpclient"
 )
 
 const (
 	maxHeaderBytes = 32 << 10
 	// readTimeout bounds the transfer of a request, not its handler. Without it a
 	// body that never arrives blocks the reply, because net/http first drains it.
-	readTimeout = 10 * time.Second
+	readTimeout = httpclient.StallTimeout
 )
 
 // CertificateFunc returns the certificate for a new connection. It is safe for concurrent use.
