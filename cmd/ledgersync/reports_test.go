@@ -41,7 +41,8 @@ func TestReportsWarnOfAHaltedNodeAndAwaitMinLedger(t *testing.T) {
 		// The reply has the fields of every route.
 		fmt.Fprintf(writer, `{"ledger":63,"to":63,"closed_at":"2015-10-01T00:20:00Z","following":true,
 			"warning":"The node is halted.","movements":[],
-			"other_payments":[{"type":"failed_payment","amount":"4.0000000","asset":"XLM"}],"holders":[],"accounts":[{"id":%q}]}`, account)
+			"other_payments":[{"type":"failed_payment","amount":"4.0000000","asset":"XLM"}],
+			"holders":[],"other_holders":[],"notes":[],"accounts":[{"id":%q}]}`, account)
 	}))
 	defer node.Close()
 	run := func(arguments ...string) *commandProcess {
