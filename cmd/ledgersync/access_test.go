@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/engine"
@@ -47,9 +49,9 @@ func startAccessCluster(t *testing.T) *accessCluster {
 	}))
 	t.Cleanup(proxy.Close)
 	anchors, err := archive.LoadAnchors(source.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	directory, err := cluster.OpenDirectory(c.directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { directory.Close() })
 	c.Cluster, err = cluster.New(directory, cluster.Spec{
 		Coordinators: 3, Anchors: anchors, Node: config.Node{Stores: 2, Replicas: 2, Workers: 2, Mirrors: []string{source.ArchiveDirectory}},
@@ -60,7 +62,7 @@ func startAccessCluster(t *testing.T) *accessCluster {
 			return strings.Replace(listenAddress, "127.0.0.1", "0.0.0.0", 1), nil
 		},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(c.Stop)
 	c.Start()
 	testutil.WaitUntilWithin(t, testTimeout, "the state synced", func() bool {
@@ -71,7 +73,7 @@ func startAccessCluster(t *testing.T) *accessCluster {
 		return c.status != nil && c.status.State == protocol.StateSynced
 	})
 	c.credentials, err = transport.LoadCredentials(filepath.Join(c.directory, config.SecretFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return c
 }
 
@@ -91,7 +93,7 @@ func TestAccess(t *testing.T) {
 // sendRequest returns the status code and body of the reply, or 0 and the error.
 func sendRequest(t *testing.T, tlsConfig *tls.Config, method, url, body string, headers ...string) (int, string) {
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}
@@ -109,7 +111,7 @@ func (c *accessCluster) testInternalPorts(t *testing.T) {
 		t.Fatalf("expected one port of each coordinator and store, actual %v", c.internalAddresses)
 	}
 	other, err := transport.DeriveCredentials(transport.GenerateSecret())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// These clients accept the server, so only the server can end the handshake.
 	withoutCertificate, withOtherSecret := c.credentials.NewTLSConfig(), c.credentials.NewTLSConfig()
 	withoutCertificate.GetClientCertificate = nil
@@ -143,7 +145,7 @@ func listFilesContaining(t *testing.T, directory string, text []byte) map[string
 		}
 		return err
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return modes
 }
 
@@ -162,7 +164,7 @@ func requirePrivateFiles(t *testing.T, directory string, text []byte, minCount i
 
 func (c *accessCluster) testKeyModes(t *testing.T) {
 	secret, err := os.ReadFile(filepath.Join(c.directory, config.SecretFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requirePrivateFiles(t, c.directory, secret, 1)
 	requirePrivateFiles(t, c.directory, []byte("PRIVATE KEY"), 0)
 	requirePrivateFiles(t, c.directory, c.credentials.FormatWorkerSecret(), 0)
@@ -191,7 +193,7 @@ func openSession[Report, Command any](t *testing.T, leader *transport.LeaderClie
 
 func (c *accessCluster) testForeignProcesses(t *testing.T) {
 	membership, err := cluster.ReadMembership(c.directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	leader := transport.NewLeaderClient(c.credentials, membership.CoordinatorAddresses)
 	defer leader.Close()
 	for expected, modify := range map[string]func(*protocol.Hello){
@@ -243,10 +245,10 @@ func (c *accessCluster) testQueryPort(t *testing.T) {
 	var connections []net.Conn
 	for _, request := range []string{"GET /v1/status HTTP/1.1\r\n", "POST /rpc HTTP/1.1\r\nHost: node\r\nContent-Length: 10\r\n\r\n", "GET /v1/status HTTP/1.1\r\nHost: node\r\nContent-Length: 10\r\n\r\n"} {
 		connection, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer connection.Close()
 		_, err = io.WriteString(connection, request)
-		requireNoError(t, errors.Join(err, connection.SetReadDeadline(time.Now().Add(time.Minute))))
+		require.NoError(t, errors.Join(err, connection.SetReadDeadline(time.Now().Add(time.Minute))))
 		connections = append(connections, connection)
 	}
 	for index, connection := range connections {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 )
 
@@ -14,8 +16,8 @@ import (
 func TestAuditReportReplacesThePreviousFileAtomically(t *testing.T) {
 	t.Parallel()
 	source, path := generatortest.Generate(t, 63, 1), filepath.Join(t.TempDir(), "audit.json")
-	requireNoError(t, os.WriteFile(path, []byte("previous"), 0o600))
-	requireNoError(t, os.Link(path, path+".link"))
+	require.NoError(t, os.WriteFile(path, []byte("previous"), 0o600))
+	require.NoError(t, os.Link(path, path+".link"))
 	startCommand(t, listSyncArguments(t.TempDir(), []string{
 		"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath, "--exit-when-synced", "--audit-report", path,
 	})...).requireExit(t, exitSuccess)
@@ -28,7 +30,7 @@ func TestAuditReportToDevStdoutKeepsARedirectedFile(t *testing.T) {
 	t.Parallel()
 	source, path := generatortest.Generate(t, 63, 1), writeTestFile(t, "audit.log", "previous\n")
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	command, diagnostics := exec.CommandContext(t.Context(), os.Args[0], listSyncArguments(t.TempDir(), []string{
 		"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath, "--exit-when-synced", "--audit-report", "/dev/stdout",

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/source/clonesource"
@@ -32,7 +34,7 @@ type followingNode struct {
 func startFollowingNode(t *testing.T) *followingNode {
 	source := generatortest.Generate(t, 127, 1)
 	live, err := network.Open(t.Context(), network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: 1024})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { live.Close() })
 	server := httptest.NewServer(live)
 	t.Cleanup(server.Close)
@@ -46,7 +48,7 @@ func startFollowingNode(t *testing.T) *followingNode {
 
 func (n *followingNode) closeLedgers(t *testing.T, count int) *protocol.Status {
 	for range count {
-		requireNoError(t, n.live.CloseLedger(t.Context()))
+		require.NoError(t, n.live.CloseLedger(t.Context()))
 	}
 	return n.waitForLedger(t, n.live.GetTip().Sequence)
 }
@@ -144,7 +146,7 @@ func TestBackupOfAnUnfinishedNodeIsWrittenButFails(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 191, 1)
 	mirror := copyDirectory(t, source.ArchiveDirectory)
-	requireNoError(t, os.Remove(filepath.Join(mirror, archive.GetCheckpointPath(archive.CategoryTransactions, 127))))
+	require.NoError(t, os.Remove(filepath.Join(mirror, archive.GetCheckpointPath(archive.CategoryTransactions, 127))))
 	node := startNode(t, "", "--mirror", mirror, "--trusted-hashes", source.TrustedHashesPath, "--segment-ledgers", "64")
 	testutil.WaitUntil(t, "the halt", func() bool {
 		status, err := node.client.GetStatus(t.Context())
@@ -155,7 +157,7 @@ func TestBackupOfAnUnfinishedNodeIsWrittenButFails(t *testing.T) {
 	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess)
 
 	status, err := node.client.GetStatus(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	status.State, status.Halt = protocol.StateSyncing, nil
 	syncingURL := startInterceptingProxy(t, node.url, func(writer http.ResponseWriter, request *http.Request) bool {
 		return request.URL.Path == "/v1/status" && json.NewEncoder(writer).Encode(status) == nil
@@ -173,21 +175,21 @@ func requireRepairOfAnUnlistedObject(t *testing.T, url, objectKey string) {
 	removeManifestKeys := func(keys ...string) {
 		var manifest map[string]any
 		path := filepath.Join(location, clonesource.ManifestKey)
-		requireNoError(t, json.Unmarshal([]byte(readTextFile(t, path)), &manifest))
+		require.NoError(t, json.Unmarshal([]byte(readTextFile(t, path)), &manifest))
 		for _, key := range keys {
 			delete(manifest, key)
 		}
 		content, err := json.Marshal(manifest)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	runBackup("1 segments written")
 	removeManifestKeys("end", "objects", "objects_end") // as after a run that was killed before it published
 	runBackup("1 kept")
-	requireNoError(t, os.Remove(filepath.Join(location, objectKey)))
+	require.NoError(t, os.Remove(filepath.Join(location, objectKey)))
 	runBackup("1 segments written")
 	removeManifestKeys("objects", "objects_end") // as the previous release left it after that
-	requireNoError(t, os.Truncate(filepath.Join(location, objectKey), 0))
+	require.NoError(t, os.Truncate(filepath.Join(location, objectKey), 0))
 	runBackup("1 segments written")
 	startCommand(t, "verify", "--backup", location).requireExit(t, exitSuccess)
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 )
 
@@ -22,7 +24,7 @@ func TestRepairFromMirrorsWithOnlyHeadersHalts(t *testing.T) {
 	runSync(source.ArchiveDirectory).requireExit(t, exitSuccess)
 	paths := listSegmentFiles(t, directory)
 	for _, index := range []int{2, 3, 6} {
-		requireNoError(t, os.Remove(paths[index]))
+		require.NoError(t, os.Remove(paths[index]))
 	}
 
 	var requestCount atomic.Int64

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/lake"
@@ -45,7 +47,7 @@ func TestCheckFindsALakeThatLacksNeededLedgers(t *testing.T) {
 	checkWithout := func(engineName string, absent chain.Range) *commandProcess {
 		directory := copyDirectory(t, n.lakeDirectory)
 		for ledger := absent.First; ledger <= absent.Last; ledger++ {
-			requireNoError(t, os.Remove(filepath.Join(directory, lake.NewConfig("", 1).GetPath(ledger))))
+			require.NoError(t, os.Remove(filepath.Join(directory, lake.NewConfig("", 1).GetPath(ledger))))
 		}
 		return startCommand(t, "check", "--mirror", n.archiveDirectory, "--trusted-hash", formatAnchor(recordedLastLedger, n.Ledgers[len(n.Ledgers)-1].Hash),
 			"--engine", engineName, "--meta-source", directory)

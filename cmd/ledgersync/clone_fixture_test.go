@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/clonesource"
@@ -49,7 +50,7 @@ func startNodeIn(t *testing.T, directory, token string, arguments ...string) *ru
 	node := &runningNode{commandProcess: startCommand(t, listSyncArguments(directory, arguments)...)}
 	node.url = node.waitForOutput(t, endpointMarker)
 	client, err := nodeclient.New(node.url, token)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	node.client, client.RetryTimeout = client, testTimeout
 	return node
@@ -63,7 +64,7 @@ func (n *runningNode) waitForLedger(t *testing.T, ledger chain.Sequence) (status
 		}
 		var err error
 		status, err = n.client.GetStatus(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return status.Watermark >= ledger && status.State == protocol.StateSynced
 	})
 	return status
@@ -74,7 +75,7 @@ func syncToTarget(t *testing.T, directory string, expected *protocol.Status, arg
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "audit.json")
 	output = startCommand(t, listSyncArguments(directory, append(arguments, "--exit-when-synced", "--audit-report", path))...).requireExit(t, exitSuccess)
-	requireNoError(t, json.Unmarshal([]byte(readTextFile(t, path)), &report))
+	require.NoError(t, json.Unmarshal([]byte(readTextFile(t, path)), &report))
 	if report.Watermark != expected.Watermark || report.HeaderHash != expected.HeaderHash || report.ContentDigest != expected.ContentDigest {
 		t.Fatalf("expected ledger %d with digest %s, actual %d with %s:\n%s", expected.Watermark, expected.ContentDigest, report.Watermark, report.ContentDigest, output)
 	}
@@ -107,7 +108,7 @@ func requireProvenance(t *testing.T, report protocol.Audit, sourceName string, e
 // startInterceptingProxy returns the URL of a proxy of target. intercept may answer a request itself, and then returns true.
 func startInterceptingProxy(t *testing.T, target string, intercept func(http.ResponseWriter, *http.Request) bool) string {
 	parsed, err := url.Parse(target)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(parsed)
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -137,15 +138,15 @@ func startHistoryMirror(t *testing.T, source *generatortest.Chain) (url string, 
 
 func copyDirectory(t *testing.T, source string) string {
 	target := filepath.Join(t.TempDir(), "copy")
-	requireNoError(t, os.CopyFS(target, os.DirFS(source)))
+	require.NoError(t, os.CopyFS(target, os.DirFS(source)))
 	return target
 }
 
 func flipMiddleByte(t *testing.T, path string) {
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content[len(content)/2]++
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 }
 
 type memoryBucket struct {
@@ -165,7 +166,7 @@ func readSnapshot(t *testing.T, source *generatortest.Chain, checkpoint chain.Se
 	readState := func(checkpoint chain.Sequence) ([]byte, *archive.State) {
 		content := []byte(readTextFile(t, filepath.Join(source.ArchiveDirectory, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint))))
 		state, err := archive.ParseState(content)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return content, state
 	}
 	content, state := readState(checkpoint)
@@ -173,7 +174,7 @@ func readSnapshot(t *testing.T, source *generatortest.Chain, checkpoint chain.Se
 	snapshot := &chain.Snapshot{State: content}
 	for _, hash := range state.ListNewBuckets(previous) {
 		content, err := io.ReadAll(archive.NewDecompressor(strings.NewReader(readTextFile(t, filepath.Join(source.ArchiveDirectory, archive.GetBucketPath(hash))))))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		snapshot.NewBuckets = append(snapshot.NewBuckets, memoryBucket{hash, content})
 	}
 	return snapshot
@@ -184,29 +185,29 @@ func forgeMeta(t *testing.T, source *generatortest.Chain, backupDirectory string
 	path := filepath.Join(backupDirectory, clonesource.GetSegmentKey(ledgers))
 	original := strings.NewReader(readTextFile(t, path))
 	reader, err := segment.Open(original, original.Size())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var forged bytes.Buffer
 	info := reader.Info()
 	writer, err := segment.NewWriter(&forged, segment.WriterOptions{Engine: info.Engine, NetworkID: info.NetworkID, First: ledgers.First, Start: info.Receipt.Start})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for ledger, err := range reader.ReadLedgers(ledgers) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var meta xdr.LedgerCloseMeta
-		requireNoError(t, meta.UnmarshalBinary(ledger.Meta))
+		require.NoError(t, meta.UnmarshalBinary(ledger.Meta))
 		for _, transaction := range meta.V0.TxProcessing {
 			transaction.FeeProcessing[0].State.Data.Account.Balance++
 		}
 		ledger.Meta, err = meta.MarshalBinary()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		ledger.Method = chain.MethodExecuted
 		batch := chain.Batch{Ledgers: []chain.Ledger{ledger}}
 		if ledger.Sequence.IsCheckpoint() {
 			batch.Snapshot = readSnapshot(t, source, ledger.Sequence)
 		}
-		requireNoError(t, writer.Append(batch))
+		require.NoError(t, writer.Append(batch))
 	}
 	receipt, err := writer.Finish()
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, forged.Bytes(), 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, forged.Bytes(), 0o600))
 	return receipt
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/stellar/archive"
@@ -23,7 +25,7 @@ func TestCloneFollowsASourceThatIsStillSyncing(t *testing.T) {
 	mirror, historyRequestCount := startHistoryMirror(t, source)
 	startNetwork := func(retentionLedgers int) string {
 		live, err := network.Open(t.Context(), network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: retentionLedgers})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { live.Close() })
 		server := httptest.NewServer(live)
 		t.Cleanup(server.Close)
@@ -99,12 +101,12 @@ func TestFollowerReadsExpiredLedgersOfTheLastSegmentFromTheCloneSource(t *testin
 	const last, digestLedger = 703, 575
 	source := generatortest.Generate(t, last, 2)
 	live, err := network.Open(t.Context(), network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: 100})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { live.Close() })
 	server := httptest.NewServer(live)
 	t.Cleanup(server.Close)
 	anchors, err := archive.LoadAnchors(source.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	trustedHash := "--trusted-hash=" + formatLedgerHash(digestLedger, anchors[chain.Sequence(digestLedger).CheckpointIndex()].Hash)
 	node := startNode(t, "", "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath)
 	digest := startNode(t, "", "--mirror", source.ArchiveDirectory, trustedHash).waitForLedger(t, digestLedger).ContentDigest

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/source/clonesource"
@@ -29,11 +31,11 @@ func (f *cloneFixture) testForgedMetaWithoutDigest(t *testing.T) {
 func replaceProvenance(t *testing.T, path string, run chain.Provenance) {
 	original := strings.NewReader(readTextFile(t, path))
 	reader, err := segment.Open(original, original.Size())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	run.Range, run.Method, run.ClonedFrom, run.ProvenBy = reader.Info().Receipt.Range, chain.MethodExecuted, "earlier source", chain.ProofSourceOfTrust
 	var rewritten bytes.Buffer
-	requireNoError(t, reader.CopyWithProvenance(&rewritten, engine.NameReplay, []chain.Provenance{run}))
-	requireNoError(t, os.WriteFile(path, rewritten.Bytes(), 0o600))
+	require.NoError(t, reader.CopyWithProvenance(&rewritten, engine.NameReplay, []chain.Provenance{run}))
+	require.NoError(t, os.WriteFile(path, rewritten.Bytes(), 0o600))
 }
 
 // The mark outlasts a restore, and then a repair from a source that lacks it.
@@ -43,7 +45,7 @@ func (f *cloneFixture) testUnprovenMark(t *testing.T) {
 	expected := []string{"1..255 content_digest", "256..511 trusted_from_source", "512..1087 content_digest"}
 	report, _ := syncToTarget(t, directory, f.status, "--clone-from", marked, f.trustedHash, f.contentDigest)
 	requireProvenance(t, report, marked, expected...)
-	requireNoError(t, os.Remove(listStoreSegments(t, filepath.Join(directory, "store-0"))[1]))
+	require.NoError(t, os.Remove(listStoreSegments(t, filepath.Join(directory, "store-0"))[1]))
 	repaired := startNodeIn(t, directory, "", "--clone-from", f.backup, f.trustedHash)
 	repaired.waitForLedger(t, 1087)
 	report, _ = syncToTarget(t, t.TempDir(), f.status, "--clone-from", repaired.url, f.trustedHash, f.contentDigest)
@@ -70,7 +72,7 @@ func TestCloneOfTrustedMetaNeedsItsContentDigest(t *testing.T) {
 	syncToTarget(t, directory, status, append(arguments, "--content-digest", formatLedgerHash(recordedLastLedger, status.ContentDigest))...)
 	// Replay, and not a clone, stores the checkpoint of this digest.
 	header, err := source.client.GetHeader(t.Context(), 40)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncToTarget(t, t.TempDir(), status, append(arguments, "--content-digest", formatLedgerHash(40, header.ContentDigest))...)
 	removeSegmentFiles(t, directory)
 	// Neither a clone nor replay may repair them with the other source's meta, although the engine would prove that.

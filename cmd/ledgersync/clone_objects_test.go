@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
@@ -32,16 +34,16 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	}
 	directory, mirror := t.TempDir(), &objectstore.Directory{Path: t.TempDir()}
 	found := &objectstore.Directory{Path: filepath.Join(directory, "store-0")}
-	requireNoError(t, objectstore.WriteAll(t.Context(), found, "segments/first.segment", file))
+	require.NoError(t, objectstore.WriteAll(t.Context(), found, "segments/first.segment", file))
 	var objectKey string
 	for id, content := range objects {
 		objectKey = clonesource.GetObjectKey(id)
-		requireNoError(t, objectstore.WriteAll(t.Context(), found, objectKey, content))
+		require.NoError(t, objectstore.WriteAll(t.Context(), found, objectKey, content))
 	}
 	files, err := clonesource.OpenDirectory(t.Context(), found.Path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = backup.WriteSegment(t.Context(), files, ledgers, mirror, t.TempDir()) // for its header file
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	trust := []string{"--trusted-hash", formatLedgerHash(63, source.GetLedger(63).Hash), "--network-passphrase", segmenttest.Passphrase,
 		"--content-digest", formatLedgerHash(63, source.ComputeContentDigest(63))}
@@ -65,7 +67,7 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	flipMiddleByte(t, filepath.Join(output, objectKey))
 	startCommand(t, "verify", "--backup", output).requireExit(t, exitFailure, objectKey)
 	for _, key := range []string{objectKey, archive.GetCheckpointPath(archive.CategoryLedger, 63)} {
-		requireNoError(t, os.Remove(filepath.Join(output, key)))
+		require.NoError(t, os.Remove(filepath.Join(output, key)))
 		startCommand(t, "backup", "--node", clone.url, "--output", output).requireExit(t, exitSuccess, "1 segments written")
 	}
 	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess)
@@ -77,12 +79,12 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 // its end back until a store has received the start. It returns once the clone has the true object.
 func requireRefusalOfAWrongObject(t *testing.T, url string, trust []string, id segment.ObjectID, object []byte) {
 	file, err := segment.OpenObject(id, bytes.NewReader(object), int64(len(object)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := io.ReadAll(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content[len(content)-1]++
 	var forged bytes.Buffer
-	requireNoError(t, segment.WriteObject(&forged, id, func(output io.Writer) error {
+	require.NoError(t, segment.WriteObject(&forged, id, func(output io.Writer) error {
 		_, err := output.Write(content)
 		return err
 	}))
@@ -104,7 +106,7 @@ func requireRefusalOfAWrongObject(t *testing.T, url string, trust []string, id s
 	})
 	listFiles := func(suffix string) []string {
 		paths, err := filepath.Glob(filepath.Join(directory, "store-*", "objects", "*"+suffix))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return paths
 	}
 	clone := startNodeIn(t, directory, "", append(trust, "--clone-from", proxyURL, "--stores", "2")...)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -20,7 +22,7 @@ import (
 // getRestorePoint returns the status of a node that ends at ledger, and the flags that its backup prints.
 func (f *cloneFixture) getRestorePoint(t *testing.T, ledger chain.Sequence) (*protocol.Status, []string) {
 	header, err := f.node.client.GetHeader(t.Context(), ledger)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &protocol.Status{Watermark: ledger, HeaderHash: header.Hash, ContentDigest: header.ContentDigest},
 		[]string{"--trusted-hash", formatLedgerHash(ledger, header.Hash), "--content-digest", formatLedgerHash(ledger, header.ContentDigest)}
 }
@@ -39,11 +41,11 @@ func (f *cloneFixture) testDigestAboveTarget(t *testing.T) {
 func (f *cloneFixture) testStoredTrustedLedger(t *testing.T) {
 	status, flags := f.getRestorePoint(t, 1050)
 	backup, directory := copyDirectory(t, f.backup), t.TempDir()
-	requireNoError(t, os.Remove(filepath.Join(backup, archive.GetCheckpointPath(archive.CategoryLedger, 1087))))
+	require.NoError(t, os.Remove(filepath.Join(backup, archive.GetCheckpointPath(archive.CategoryLedger, 1087))))
 	flags = append(flags, "--clone-from", backup)
 	syncToTarget(t, directory, status, flags...)
 	removeEveryReceipt(t, directory)
-	requireNoError(t, os.Remove(listStoreSegments(t, filepath.Join(directory, "store-0"))[1]))
+	require.NoError(t, os.Remove(listStoreSegments(t, filepath.Join(directory, "store-0"))[1]))
 	report, _ := syncToTarget(t, directory, status, flags...)
 	requireProvenance(t, report, backup, "1..1050 content_digest")
 }
@@ -52,11 +54,11 @@ func (f *cloneFixture) testStoredTrustedLedger(t *testing.T) {
 func (f *cloneFixture) testFoundSegmentsWithEarlierDigest(t *testing.T) {
 	directory := t.TempDir()
 	store := filepath.Join(directory, "store-0")
-	requireNoError(t, os.CopyFS(filepath.Join(store, "segments"), os.DirFS(filepath.Join(f.backup, "segments", "0000"))))
+	require.NoError(t, os.CopyFS(filepath.Join(store, "segments"), os.DirFS(filepath.Join(f.backup, "segments", "0000"))))
 	status, flags := f.getRestorePoint(t, 300)
 	report, _ := syncToTarget(t, directory, status, append(flags, "--mirror", f.backup)...)
 	requireProvenance(t, report, "data directory", "1..300 content_digest")
-	requireNoError(t, os.RemoveAll(filepath.Join(store, "found", "segments", "0000000001-0000000255.segment")))
+	require.NoError(t, os.RemoveAll(filepath.Join(store, "found", "segments", "0000000001-0000000255.segment")))
 	report, _ = syncToTarget(t, directory, f.status, "--mirror", f.backup, f.trustedHash, f.contentDigest)
 	requireProvenance(t, report, "data directory", "1..1087 content_digest")
 }
@@ -98,8 +100,8 @@ func (f *cloneFixture) testOtherSegmentSize(t *testing.T) {
 func (f *cloneFixture) testFoundSegmentsWithoutLastHeaderFile(t *testing.T) {
 	status, flags := f.getRestorePoint(t, 1050)
 	headers, directory := copyDirectory(t, f.backup), t.TempDir()
-	requireNoError(t, os.Remove(filepath.Join(headers, archive.GetCheckpointPath(archive.CategoryLedger, 1087))))
-	requireNoError(t, os.CopyFS(filepath.Join(directory, "store-0", "segments"), os.DirFS(filepath.Join(f.backup, "segments", "0000"))))
+	require.NoError(t, os.Remove(filepath.Join(headers, archive.GetCheckpointPath(archive.CategoryLedger, 1087))))
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "store-0", "segments"), os.DirFS(filepath.Join(f.backup, "segments", "0000"))))
 	report, _ := syncToTarget(t, directory, status, append(flags, "--mirror", headers)...)
 	requireProvenance(t, report, "data directory", "1..1050 content_digest")
 }

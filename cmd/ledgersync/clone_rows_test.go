@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/archive"
@@ -32,7 +34,7 @@ var rowForgeries = map[string]func([]segmenttest.FileRow) []segmenttest.FileRow{
 }
 
 func editSegmentRows(t *testing.T, path string, edit func([]segmenttest.FileRow) []segmenttest.FileRow) {
-	requireNoError(t, os.WriteFile(path, segmenttest.EditFileRows(t, []byte(readTextFile(t, path)), edit), 0o600))
+	require.NoError(t, os.WriteFile(path, segmenttest.EditFileRows(t, []byte(readTextFile(t, path)), edit), 0o600))
 }
 
 func (f *cloneFixture) testForgedRows(t *testing.T) {
@@ -47,9 +49,9 @@ func (f *cloneFixture) testForgedRows(t *testing.T) {
 
 			// An earlier release has stitched such a segment.
 			paths, err := filepath.Glob(filepath.Join(directory, "store-0", "segments", "0000000256-*"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			editSegmentRows(t, paths[0], edit)
-			requireNoError(t, os.RemoveAll(filepath.Join(directory, "store-0", "checksums")))
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, "store-0", "checksums")))
 			node := startNodeIn(t, directory, "", arguments...)
 			if node.waitForLedger(t, 1087); name == "a wrong range of ledgers" { // It needs no other segment, so the proof of the page checksums finds it.
 				testutil.WaitUntil(t, "the store reports the damage", func() bool {
@@ -78,16 +80,16 @@ func TestClonedRowsAreCheckedAgainstTheNodesOwnStateFile(t *testing.T) {
 	expected := node.waitForLedger(t, 575)
 	syncToTarget(t, directory, expected, arguments...)
 	paths, err := filepath.Glob(filepath.Join(directory, "store-0", "segments", "0000000256-*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	statePath := archive.GetCheckpointPath(archive.CategoryHistory, ledgers.First-1)
 	state, err := archive.ParseState([]byte(readTextFile(t, filepath.Join(source.ArchiveDirectory, statePath))))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	forged := segmenttest.EditFileRows(t, []byte(readTextFile(t, paths[0])), func(rows []segmenttest.FileRow) []segmenttest.FileRow {
 		index := slices.IndexFunc(rows, func(row segmenttest.FileRow) bool { return row.Kind >= segmenttest.KindInline })
 		state.Levels[2].Next = archive.Next{State: archive.NextOutput, Output: rows[index].Hash}
 		return slices.Delete(rows, index, index+1)
 	})
-	requireNoError(t, os.Remove(paths[0]))
+	require.NoError(t, os.Remove(paths[0]))
 	proxyURL := startInterceptingProxy(t, node.url, func(writer http.ResponseWriter, request *http.Request) bool {
 		switch {
 		case request.URL.Path == "/archive/"+statePath:
@@ -170,11 +172,11 @@ func prepareClonedNode(
 		replayed.EditState(t, checkpoint, func(state *archive.State) { forge(&state.Levels) })
 	}
 	path := listStoreSegments(t, filepath.Join(directory, "store-0"))[2]
-	requireNoError(t, os.WriteFile(path, replayed.WriteSegment(t, ledgers), 0o600))
+	require.NoError(t, os.WriteFile(path, replayed.WriteSegment(t, ledgers), 0o600))
 	replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest, PendingMergesProvenBy: mergeProof})
 	removeEveryReceipt(t, directory)
 	// The name of a segment file ends with its size.
-	requireNoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
+	require.NoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
 	return directory, arguments
 }
 
@@ -182,13 +184,13 @@ func prepareClonedNode(
 func requireTrueStateFile(t *testing.T, archiveDirectory, url string, checkpoint chain.Sequence) {
 	t.Helper()
 	client, err := nodeclient.New(url, "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer client.Close()
 	path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)
 	expected, err := archive.ParseState([]byte(readTextFile(t, filepath.Join(archiveDirectory, path))))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var content []byte
-	requireNoError(t, client.Get(t.Context(), "/archive/"+path, func(body io.Reader) (err error) {
+	require.NoError(t, client.Get(t.Context(), "/archive/"+path, func(body io.Reader) (err error) {
 		content, err = io.ReadAll(body)
 		return err
 	}))
@@ -217,7 +219,7 @@ func TestUnprovenStateFileIsServedOnceItsMergesAreCommitted(t *testing.T) {
 	node.waitForLedger(t, 1087)
 	requireSameArchive(t, source.ArchiveDirectory, node.url)
 	_, err := os.Stat(path) // It was not replaced.
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	proxyURL := startInterceptingProxy(t, node.url, func(_ http.ResponseWriter, request *http.Request) bool {
 		if strings.HasPrefix(request.URL.Path, "/archive/") && request.Header.Get(archive.AcceptUnprovenMergesHeader) != "true" {

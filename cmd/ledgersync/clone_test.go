@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/sim/scenario"
@@ -128,9 +130,9 @@ func (f *cloneFixture) testKeyInPath(t *testing.T) {
 
 func (f *cloneFixture) testPartialSegment(t *testing.T) {
 	top, err := f.node.client.GetHeader(t.Context(), 700)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	lower, err := f.node.client.GetHeader(t.Context(), 300)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, source := range []string{f.backup, strings.Replace(f.node.url, "//", "//user:"+url.QueryEscape(sourceToken)+"@", 1)} {
 		report, output := syncToTarget(t, t.TempDir(), &protocol.Status{Watermark: 700, HeaderHash: top.Hash, ContentDigest: top.ContentDigest},
 			"--clone-from", source, "--trusted-hash", formatLedgerHash(700, top.Hash), "--content-digest", formatLedgerHash(300, lower.ContentDigest))
@@ -161,7 +163,7 @@ func (f *cloneFixture) testDamagedBackup(t *testing.T) {
 	damaged := copyDirectory(t, f.backup)
 	flipped := filepath.Join(damaged, clonesource.GetSegmentKey(chain.Range{First: 256, Last: 511}))
 	flipMiddleByte(t, flipped)
-	requireNoError(t, os.Remove(filepath.Join(damaged, clonesource.GetSegmentKey(chain.Range{First: 768, Last: 1023}))))
+	require.NoError(t, os.Remove(filepath.Join(damaged, clonesource.GetSegmentKey(chain.Range{First: 768, Last: 1023}))))
 	startCommand(t, "verify", "--backup", damaged).requireExit(t, exitFailure, "damaged: ledgers 256..511", "damaged: ledgers 768..1023")
 
 	halted := startCommand(t, listSyncArguments(t.TempDir(), []string{"--clone-from", damaged, f.trustedHash, f.contentDigest, "--exit-when-synced"})...)
@@ -171,7 +173,7 @@ func (f *cloneFixture) testDamagedBackup(t *testing.T) {
 	syncToTarget(t, t.TempDir(), f.status, "--clone-from", damaged, "--clone-from", f.backup, f.trustedHash)
 	syncToTarget(t, t.TempDir(), f.status, "--clone-from", damaged, "--clone-from", f.backup, f.trustedHash, f.contentDigest)
 
-	requireNoError(t, os.Remove(flipped))
+	require.NoError(t, os.Remove(flipped))
 	f.startBackup(t, f.node.url, damaged).requireExit(t, exitSuccess, "2 segments written", "3 kept")
 	startCommand(t, "verify", "--backup", damaged).requireExit(t, exitSuccess)
 }
@@ -193,7 +195,7 @@ func (f *cloneFixture) testForgedMeta(t *testing.T) {
 	for index, digest := range receipt.CheckpointDigests {
 		copy(digests[(ledgers.First.CheckpointIndex()+index)*len(digest):], digest[:])
 	}
-	requireNoError(t, os.WriteFile(path, digests, 0o600))
+	require.NoError(t, os.WriteFile(path, digests, 0o600))
 	report, _ = syncToTarget(t, t.TempDir(), f.status, arguments...)
 	requireProvenance(t, report, forged, "1..1087 replayed")
 }
@@ -261,7 +263,7 @@ func (f *cloneFixture) testKilledClone(t *testing.T) {
 	directory, arguments := t.TempDir(), []string{"--clone-from", proxyURL, "--clone-token-file", f.tokenFile, "--trusted-hashes", f.chain.TrustedHashesPath, f.contentDigest, "--stores", "2"}
 	clone := startCommand(t, listSyncArguments(directory, arguments)...)
 	waitForFailure()
-	requireNoError(t, clone.Process.Signal(syscall.SIGKILL))
+	require.NoError(t, clone.Process.Signal(syscall.SIGKILL))
 	clone.waitForExit()
 	testutil.WaitUntil(t, "the end of the children", func() bool { return len(findChildren(directory)) == 0 })
 	isFailing.Store(false)
@@ -272,7 +274,7 @@ func (f *cloneFixture) testKilledClone(t *testing.T) {
 func (f *cloneFixture) testFoundSegments(t *testing.T) {
 	copySegments := func(backup string) string {
 		directory := t.TempDir()
-		requireNoError(t, os.CopyFS(filepath.Join(directory, "store-0", "segments"), os.DirFS(filepath.Join(backup, "segments", "0000"))))
+		require.NoError(t, os.CopyFS(filepath.Join(directory, "store-0", "segments"), os.DirFS(filepath.Join(backup, "segments", "0000"))))
 		return directory
 	}
 	mirror := f.chain.ArchiveDirectory
@@ -292,7 +294,7 @@ func (f *cloneFixture) testInterruptedBackup(t *testing.T) {
 	output := filepath.Join(t.TempDir(), "backup")
 	backup := startCommand(t, "backup", "--node", proxyURL, "--token-file", f.tokenFile, "--output", output, "--concurrency", "1")
 	waitForFailure()
-	requireNoError(t, backup.Process.Signal(syscall.SIGKILL))
+	require.NoError(t, backup.Process.Signal(syscall.SIGKILL))
 	backup.waitForExit()
 	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess, "incomplete")
 	startCommand(t, "verify", "--backup", output, "--trusted-hashes", f.chain.TrustedHashesPath).requireExit(t, exitFailure, "..1087: \"they are missing")
@@ -306,13 +308,13 @@ func (f *cloneFixture) testUnfinishedBackup(t *testing.T) {
 	unfinished := copyDirectory(t, f.backup)
 	path := filepath.Join(unfinished, clonesource.ManifestKey)
 	var manifest clonesource.Manifest
-	requireNoError(t, json.Unmarshal([]byte(readTextFile(t, path)), &manifest))
+	require.NoError(t, json.Unmarshal([]byte(readTextFile(t, path)), &manifest))
 	header, err := f.node.client.GetHeader(t.Context(), 255)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	manifest.End, manifest.ShortSegments = clonesource.Point{Ledger: 255, HeaderHash: header.Hash, ContentDigest: header.ContentDigest}, nil
 	content, err := json.Marshal(manifest)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	hashes := "--trusted-hashes=" + f.chain.TrustedHashesPath
 	for _, arguments := range [][]string{{hashes}, {f.trustedHash}, {"--to", "300"}, {"--from", "300"}} {
 		startCommand(t, append([]string{"verify", "--backup", unfinished}, arguments...)...).requireExit(t, exitFailure, "ledgers 256..1087")
@@ -343,14 +345,14 @@ func TestCloneAndRestoreOfAFollowingNodeFollowTheTip(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 447, 2)
 	live, err := network.Open(t.Context(), network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: 1024})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { live.Close() })
 	server := httptest.NewServer(live)
 	t.Cleanup(server.Close)
 	node := startNode(t, "", "--mirror", source.ArchiveDirectory, "--network", server.URL, "--segment-ledgers", "128", "--stores", "2")
 	closeLedgers := func(count int) chain.Sequence {
 		for range count {
-			requireNoError(t, live.CloseLedger(t.Context()))
+			require.NoError(t, live.CloseLedger(t.Context()))
 		}
 		return live.GetTip().Sequence
 	}

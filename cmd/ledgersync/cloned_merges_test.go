@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -36,10 +38,10 @@ func prepareUnmarkedClone(t *testing.T, forge func(*archive.Levels)) *unmarkedCl
 	replayed := segmenttest.ReplayChain(t, c.source, unmarkedLedgers.Last)
 	replayed.EditState(t, unmarkedCheckpoint, func(state *archive.State) { forge(&state.Levels) })
 	path := c.listSegments(t)[1]
-	requireNoError(t, os.WriteFile(path, replayed.WriteSegment(t, unmarkedLedgers), 0o600))
+	require.NoError(t, os.WriteFile(path, replayed.WriteSegment(t, unmarkedLedgers), 0o600))
 	replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest})
 	// The name of a segment file ends with its size.
-	requireNoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
+	require.NoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
 	return c
 }
 
@@ -49,7 +51,7 @@ func (c *unmarkedClone) listSegments(t *testing.T) []string {
 
 // requestWithoutCommitLedger deletes the next segment, which no mirror can restore, and requests the state file.
 func (c *unmarkedClone) requestWithoutCommitLedger(t *testing.T, expectedStatus int) []byte {
-	requireNoError(t, os.Remove(c.listSegments(t)[2]))
+	require.NoError(t, os.Remove(c.listSegments(t)[2]))
 	node := startNodeIn(t, c.directory, "", "--mirror", t.TempDir(), "--trusted-hashes", c.source.TrustedHashesPath)
 	node.waitForStatus(t, "the watermark", func(status *protocol.Status) bool { return status.Watermark == 1087 })
 	return downloadBody(t, node.url+"/archive/"+archive.GetCheckpointPath(archive.CategoryHistory, unmarkedCheckpoint), expectedStatus)

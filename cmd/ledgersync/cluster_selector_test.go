@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/command/config"
 )
@@ -30,7 +31,7 @@ func TestDataFlagOverridesTheConfiguredCluster(t *testing.T) {
 		var target clusterSelector
 		var membership config.Membership
 		command := &cobra.Command{RunE: func(command *cobra.Command, _ []string) (err error) {
-			requireNoError(t, config.Apply(command.Flags(), "store", config.Schema{"store": command.Flags()}))
+			require.NoError(t, config.Apply(command.Flags(), "store", config.Schema{"store": command.Flags()}))
 			membership, err = target.selectMembership()
 			return err
 		}}

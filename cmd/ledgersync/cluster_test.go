@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/nodeclient"
@@ -30,22 +32,15 @@ type testCluster struct {
 	url    string
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startCluster runs init with initArguments and starts the coordinator.
 func startCluster(t *testing.T, source *generatortest.Chain, initArguments ...string) *testCluster {
 	t.Helper()
 	// The coordinator inherits its listener, so that no other test can take the port.
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	socket, err := listener.File()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer socket.Close()
 	directory := t.TempDir()
 	startCommand(t, append([]string{"init", "--output", directory, "--coordinator-addresses", listener.Addr().String(),
@@ -66,7 +61,7 @@ func (c *testCluster) startStore(name string, flags ...string) *commandProcess {
 	store := startCommand(c.t, c.addRoleArguments(arguments...)...)
 	if url := store.waitForOutput(c.t, queryMarker); c.client == nil {
 		client, err := nodeclient.New(url, "")
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		c.t.Cleanup(client.Close)
 		c.client, c.url, client.RetryTimeout = client, url, testTimeout
 	}
@@ -93,7 +88,7 @@ func (c *testCluster) waitForStatus(description string, condition func(*protocol
 	testutil.WaitUntilWithin(c.t, testTimeout, description, func() bool {
 		var err error
 		status, err = c.client.GetStatus(c.t.Context())
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		return condition(status)
 	})
 	return status
@@ -138,9 +133,9 @@ func (p *commandProcess) hasExited() bool {
 func fetchURL(t *testing.T, url string) (statusCode int, body string) {
 	t.Helper()
 	response, err := http.Get(url)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, string(content)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"ledgersync/internal/sim/generator/generatortest"
@@ -22,19 +23,19 @@ func runOnTerminal(t *testing.T, input string, expectedCode int, expectsQuestion
 		t.Skipf("this machine has no pseudoterminal: %v", err)
 	}
 	defer master.Close()
-	requireNoError(t, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
+	require.NoError(t, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
 	number, err := unix.IoctlGetInt(int(master.Fd()), unix.TIOCGPTN)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	terminal, err := os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, os.Args[0], arguments...)
 	command.Stdin, command.Stdout, command.Stderr = terminal, terminal, terminal
-	requireNoError(t, command.Start())
-	requireNoError(t, terminal.Close())
+	require.NoError(t, command.Start())
+	require.NoError(t, terminal.Close())
 	_, err = master.WriteString(input)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	output, _ := io.ReadAll(master) // It ends with EIO.
 	_ = command.Wait()
 	hasAsked := strings.Contains(string(output), "from 2 to 1 deletes copies")

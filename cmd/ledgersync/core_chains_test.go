@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/sim/recording"
@@ -31,7 +32,7 @@ func TestChainsOfStellarCoreSyncAndAreServedBack(t *testing.T) {
 		t.Run(source.Name, func(t *testing.T) {
 			t.Parallel()
 			chains, err := recording.Read(source.MetaPath)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			records := chains[0].RecordedMeta
 			records = records[:len(records)-1] // The last one follows the archive.
 			last := chain.Sequence(len(records) + 1)
@@ -55,8 +56,8 @@ func TestChainsOfStellarCoreSyncAndAreServedBack(t *testing.T) {
 // copyWithoutInitialState omits the state file of ledger 0, which stellar-core's new-hist writes and no catchup reads.
 func copyWithoutInitialState(t *testing.T, directory string) string {
 	copied := t.TempDir()
-	requireNoError(t, os.CopyFS(copied, os.DirFS(directory)))
-	requireNoError(t, os.Remove(filepath.Join(copied, "history/00/00/00/history-00000000.json")))
+	require.NoError(t, os.CopyFS(copied, os.DirFS(directory)))
+	require.NoError(t, os.Remove(filepath.Join(copied, "history/00/00/00/history-00000000.json")))
 	return copied
 }
 
@@ -64,7 +65,7 @@ func copyWithoutInitialState(t *testing.T, directory string) string {
 func requireCoreMeta(t *testing.T, records [][]byte, stream []byte) {
 	for index, expected := range records {
 		actual, rest, err := archive.SplitRecord(stream)
-		if requireNoError(t, err); !bytes.Equal(normalizeCoreMeta(t, expected), normalizeCoreMeta(t, actual)) {
+		if require.NoError(t, err); !bytes.Equal(normalizeCoreMeta(t, expected), normalizeCoreMeta(t, actual)) {
 			t.Fatalf("the meta of ledger %d differs from stellar-core's", index+2)
 		}
 		stream = rest
@@ -77,7 +78,7 @@ func requireCoreMeta(t *testing.T, records [][]byte, stream []byte) {
 // normalizeCoreMeta sorts each list of changes stably by key, since that order differs between two runs of stellar-core.
 func normalizeCoreMeta(t *testing.T, record []byte) []byte {
 	var meta xdr.LedgerCloseMeta
-	requireNoError(t, meta.UnmarshalBinary(record))
+	require.NoError(t, meta.UnmarshalBinary(record))
 	var lists []xdr.LedgerEntryChanges
 	for _, transaction := range meta.MustV0().TxProcessing {
 		applied := transaction.TxApplyProcessing.MustV2()
@@ -91,7 +92,7 @@ func normalizeCoreMeta(t *testing.T, record []byte) []byte {
 	}
 	encodeKey := func(change xdr.LedgerEntryChange) []byte {
 		key, err := change.LedgerKey()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return laketest.Encode(t, key)
 	}
 	for _, changes := range lists {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
@@ -70,8 +72,8 @@ func TestCredentialsInURLsStayPrivate(t *testing.T) {
 	urls := []string{nodeURL + "/", nodeURL + "/v1/status", nodeURL + "/v1/audit", nodeURL + "/metrics", nodeURL + "/readyz"}
 	var endpoints cluster.Endpoints
 	content, err := os.ReadFile(filepath.Join(directory, "endpoints.json"))
-	requireNoError(t, err)
-	requireNoError(t, json.Unmarshal(content, &endpoints))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(content, &endpoints))
 	for _, address := range endpoints.Admin {
 		urls = append(urls, "http://"+address+"/metrics", "http://"+address+"/debug/pprof/cmdline")
 	}
@@ -89,7 +91,7 @@ func TestCredentialsInURLsStayPrivate(t *testing.T) {
 		arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 		outputs["arguments of "+name] = string(arguments)
 	}
-	requireNoError(t, running.Process.Signal(os.Interrupt))
+	require.NoError(t, running.Process.Signal(os.Interrupt))
 	running.waitForExit()
 	outputs["sync"] = running.output.String()
 	for name, output := range outputs {

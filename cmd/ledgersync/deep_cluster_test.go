@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/sim/mirrorserver"
@@ -41,7 +43,7 @@ func sumMetric(t *testing.T, series string, processes ...*commandProcess) (sum f
 		_, body := fetchURL(t, process.waitForOutput(t, adminMarker)+"/metrics")
 		if match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (\S+)$`).FindStringSubmatch(body); match != nil {
 			value, err := strconv.ParseFloat(match[1], 64)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			sum += value
 		}
 	}
@@ -149,7 +151,7 @@ func TestStoresMakeTheObjectsOfDeepBuckets(t *testing.T) {
 	handler, err := mirrorserver.New(mirrorserver.Options{
 		Directories: []string{source.ArchiveDirectory}, Mirror: scenario.Mirror{Faults: map[scenario.FaultKind]float64{scenario.FaultRecompressed: 1}},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer handler.Close()
 	recompressing := httptest.NewServer(handler)
 	defer recompressing.Close()
@@ -171,13 +173,13 @@ func TestStoreMergesADeepBucketThatNoMirrorHas(t *testing.T) {
 	anchor := formatAnchor(restartLedger, ledgers[restartLedger-2].Hash)
 	statePath := archive.GetCheckpointPath(archive.CategoryHistory, commitCheckpoint)
 	stateFile, err := os.ReadFile(filepath.Join(source.ArchiveDirectory, statePath))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	state, err := archive.ParseState(stateFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bucketPath := archive.GetBucketPath(state.Levels[5].Curr)
 	expected, err := os.ReadFile(filepath.Join(source.ArchiveDirectory, bucketPath))
-	requireNoError(t, err)
-	requireNoError(t, os.Remove(filepath.Join(source.ArchiveDirectory, bucketPath)))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(source.ArchiveDirectory, bucketPath)))
 	arguments := []string{"--workers", "1", "--remote-level", "5"}
 	first := append([]string{"--mirror", source.ArchiveDirectory, "--trusted-hash", anchor, "--exit-when-synced"}, arguments...)
 	startCommand(t, listSyncArguments(directory, first)...).requireExit(t, exitSuccess)

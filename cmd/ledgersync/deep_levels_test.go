@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/export"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -20,10 +22,10 @@ import (
 func findLogLines(t *testing.T, directory, text string) (lines []string) {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, cluster.LogDirectoryName, "*.log"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for line := range strings.Lines(string(content)) {
 			if strings.Contains(line, text) {
 				lines = append(lines, line)
@@ -70,7 +72,7 @@ func TestRemoteLevelDoesNotChangeTheSegmentsOrTheArchive(t *testing.T) {
 		}
 		requireEqualFiles(t, "segments of level "+level, expectedSegments, hashFiles(t, directory, segmentstore.FileSuffix))
 		startCommand(t, "export", "--node", node.waitForOutput(t, endpointMarker), "--output", exportDirectory).requireExit(t, exitSuccess)
-		requireNoError(t, os.Remove(filepath.Join(exportDirectory, export.TrustedHashesName)))
+		require.NoError(t, os.Remove(filepath.Join(exportDirectory, export.TrustedHashesName)))
 		requireEqualFiles(t, "archive of level "+level, expectedArchive, hashFiles(t, exportDirectory, ""))
 		node.terminate(t)
 	}

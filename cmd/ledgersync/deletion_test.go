@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
@@ -17,17 +19,17 @@ import (
 // removeAllBut deletes the entries of directory that have other names than kept.
 func removeAllBut(t *testing.T, directory string, kept ...string) {
 	entries, err := os.ReadDir(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, entry := range entries {
 		if !slices.Contains(kept, entry.Name()) {
-			requireNoError(t, os.RemoveAll(filepath.Join(directory, entry.Name())))
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, entry.Name())))
 		}
 	}
 }
 
 func listStoreSegments(t *testing.T, directory string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, "segments", "*.segment"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return paths
 }
 
@@ -45,7 +47,7 @@ func (n *runningNode) waitForStatus(t *testing.T, description string, isExpected
 }
 
 func (n *runningNode) stopGracefully(t *testing.T) {
-	requireNoError(t, n.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, n.Process.Signal(syscall.SIGTERM))
 	n.waitForExit()
 }
 
@@ -74,7 +76,7 @@ func (f *cloneFixture) testStoreWithOnlySegments(t *testing.T) {
 	if actual := readTextFile(t, foundPath); len(actual) != len(intact) {
 		t.Fatalf("the only copy has %d bytes, expected %d", len(actual), len(intact))
 	}
-	requireNoError(t, os.WriteFile(foundPath, []byte(intact), 0o600))
+	require.NoError(t, os.WriteFile(foundPath, []byte(intact), 0o600))
 	startNodeIn(t, directory, "", "--mirror", headers, hashes).waitForLedger(t, 1087)
 	testutil.WaitUntil(t, "the deletion of the found files", func() bool { return len(listStoreSegments(t, filepath.Join(store, "found"))) == 0 })
 }
@@ -82,7 +84,7 @@ func (f *cloneFixture) testStoreWithOnlySegments(t *testing.T) {
 // removeEveryReceipt removes the coordinator's disk from the directory of a stopped sync, and the store's copy of what that held.
 func removeEveryReceipt(t *testing.T, directory string) {
 	for _, path := range []string{"coordinator-0", "store-0/receipts", "store-0/summary"} {
-		requireNoError(t, os.RemoveAll(filepath.Join(directory, path)))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, path)))
 	}
 }
 
@@ -105,7 +107,7 @@ func (f *cloneFixture) testWrongHashWithoutReceipts(t *testing.T) {
 
 func (f *cloneFixture) testWrongDigestBetweenCheckpoints(t *testing.T) {
 	header, err := f.node.client.GetHeader(t.Context(), 700)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	directory, arguments := t.TempDir(), []string{"--clone-from", f.backup, "--mirror", f.chain.ArchiveDirectory, f.trustedHash}
 	wrong := append(slices.Clone(arguments), "--content-digest", formatLedgerHash(700, chain.Hash{1}))
 	requireHalt := func(watermark chain.Sequence) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
 	"sigs.k8s.io/yaml"
 )
 
@@ -39,7 +40,7 @@ func TestSystemdUnitsAreValid(t *testing.T) {
 	t.Parallel()
 	const installedPath = "/usr/local/bin/ledgersync"
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	arguments := []string{"verify", "--recursive-errors=no"}
 	for _, path := range listDeployFiles(t, "systemd/*.service") {
 		unit := readTextFile(t, path)
@@ -69,7 +70,7 @@ func TestKubernetesContainersHaveValidArgumentsProbesAndRequests(t *testing.T) {
 				}
 			}
 			document = strings.NewReplacer("$(POD_INDEX)", "0", "$(POD_NAME)", "pod-0").Replace(document)
-			requireNoError(t, yaml.Unmarshal([]byte(document), &object))
+			require.NoError(t, yaml.Unmarshal([]byte(document), &object))
 			for _, container := range object.Spec.Template.Spec.Containers {
 				containerCount++
 				requireValidArguments(t, path, container.Args)

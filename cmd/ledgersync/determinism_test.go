@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/export"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/chain"
@@ -63,7 +65,7 @@ func TestNodeServesAndExportsTheReferenceArchive(t *testing.T) {
 	url := node.waitForOutput(t, endpointMarker)
 	startCommand(t, "verify", "--node", url, "--trusted-hash", "4095:"+source.Manifest.TipHash.String()).requireExit(t, exitSuccess)
 	startCommand(t, "export", "--node", url, "--output", exportDirectory).requireExit(t, exitSuccess)
-	requireNoError(t, os.Remove(filepath.Join(exportDirectory, export.TrustedHashesName)))
+	require.NoError(t, os.Remove(filepath.Join(exportDirectory, export.TrustedHashesName)))
 	expected, actual := hashFiles(t, source.ArchiveDirectory, ""), hashFiles(t, exportDirectory, "")
 	if len(expected) == 0 || !maps.Equal(expected, actual) {
 		t.Errorf("exported files: expected %v, actual %v", expected, actual)

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/testutil"
 )
@@ -25,7 +27,7 @@ func listHorizonRecords(t *testing.T, node, collection string, fieldNames ...str
 			Links    struct{ Next struct{ Href string } }           `json:"_links"`
 			Embedded struct{ Records []map[string]json.RawMessage } `json:"_embedded"`
 		}
-		requireNoError(t, json.Unmarshal(downloadBody(t, path, http.StatusOK), &page))
+		require.NoError(t, json.Unmarshal(downloadBody(t, path, http.StatusOK), &page))
 		if len(page.Embedded.Records) == 0 {
 			return strings.Join(rows, "\n")
 		}
@@ -43,7 +45,7 @@ func listHorizonRecords(t *testing.T, node, collection string, fieldNames ...str
 // killExport kills an export to directory that has finished its first two partitions, and waits for the meta of the third.
 func killExport(t *testing.T, node, directory string) {
 	target, err := url.Parse(node)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	forwarder, blocked := httputil.NewSingleHostReverseProxy(target), make(chan struct{}, 1)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if first, _ := strconv.Atoi(request.FormValue("from")); first < 256 {
@@ -61,7 +63,7 @@ func killExport(t *testing.T, node, directory string) {
 	case <-process.exited:
 		t.Fatalf("the export ended before ledger 256: %s", process.output.String())
 	}
-	requireNoError(t, process.Process.Kill())
+	require.NoError(t, process.Process.Kill())
 	process.waitForExit()
 }
 

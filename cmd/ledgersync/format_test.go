@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -55,7 +57,7 @@ func extractStoredNode(t *testing.T, file, trustedHash string) (directory string
 	}
 	defer reader.Close()
 	directory = filepath.Join(t.TempDir(), "node")
-	requireNoError(t, os.CopyFS(directory, reader))
+	require.NoError(t, os.CopyFS(directory, reader))
 	arguments = []string{"sync", "--data", directory, "--mirror", createEmptyMirror(t), "--trusted-hash", trustedHash}
 	return directory, append(arguments, "--listen", "127.0.0.1:0", "--workers", "1")
 }
@@ -64,8 +66,8 @@ func extractStoredNode(t *testing.T, file, trustedHash string) (directory string
 func createEmptyMirror(t *testing.T) string {
 	mirror := t.TempDir()
 	rootState := filepath.Join(mirror, archive.RootStatePath)
-	requireNoError(t, os.MkdirAll(filepath.Dir(rootState), 0o755))
-	requireNoError(t, os.WriteFile(rootState, (&archive.State{CurrentLedger: 63}).Encode(), 0o644))
+	require.NoError(t, os.MkdirAll(filepath.Dir(rootState), 0o755))
+	require.NoError(t, os.WriteFile(rootState, (&archive.State{CurrentLedger: 63}).Encode(), 0o644))
 	return mirror
 }
 

@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/testutil"
 )
@@ -61,9 +63,9 @@ func newGuideShell(t *testing.T, variables map[string]string) *guideShell {
 		testutil.FindTool(t, tool)
 	}
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	tools := t.TempDir()
-	requireNoError(t, os.Symlink(executable, filepath.Join(tools, "ledgersync")))
+	require.NoError(t, os.Symlink(executable, filepath.Join(tools, "ledgersync")))
 	return &guideShell{t: t, directory: t.TempDir(), variables: variables, searchPath: tools + ":" + os.Getenv("PATH")}
 }
 
@@ -103,10 +105,10 @@ func (s *guideShell) planNode(coordinatorCount int, storeNames ...string) {
 // openInheritableSocket returns a listening socket for a child, so that no other test can take its port.
 func openInheritableSocket(t *testing.T) (socket *os.File, address string) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	socket, err = listener.File()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	return socket, listener.Addr().String()
 }
@@ -127,7 +129,7 @@ func (s *guideShell) startBash(script string, machine *guideMachine) *commandPro
 func (s *guideShell) copyFiles(machine *guideMachine) {
 	directory := regexp.MustCompile(`--config (\w+)/`).FindStringSubmatch(machine.commands)[1]
 	entries, err := os.ReadDir(s.getPath(directory))
-	requireNoError(s.t, errors.Join(err, os.MkdirAll(filepath.Join(machine.directory, directory), 0o700)))
+	require.NoError(s.t, errors.Join(err, os.MkdirAll(filepath.Join(machine.directory, directory), 0o700)))
 	for _, entry := range entries {
 		isForWorkers := entry.Name() == config.FileName || entry.Name() == config.WorkerSecretFileName
 		if isForWorkers || !strings.HasPrefix(machine.commands, "ledgersync worker") {
@@ -136,7 +138,7 @@ func (s *guideShell) copyFiles(machine *guideMachine) {
 			if strings.Contains(content, s.directory) {
 				s.t.Fatalf("%s has a path of the operator's machine:\n%s", path, content)
 			}
-			requireNoError(s.t, os.Rename(writeTestFile(s.t, entry.Name(), content), filepath.Join(machine.directory, path)))
+			require.NoError(s.t, os.Rename(writeTestFile(s.t, entry.Name(), content), filepath.Join(machine.directory, path)))
 		}
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/stellar/chain"
@@ -34,7 +36,7 @@ func startGuideTest(t *testing.T) *guideTest {
 	g := &guideTest{source: generatortest.GenerateFrom(t, generatortest.NewContractParameters(447, 5)), balancer: startLoadBalancer(t)}
 	var err error
 	g.live, err = network.Open(t.Context(), network.Options{Directory: g.source.Directory, PublishDirectory: t.TempDir()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(g.live.Close)
 	server := httptest.NewServer(g.live)
 	t.Cleanup(server.Close)
@@ -51,7 +53,7 @@ func (g *guideTest) readToken() string {
 
 func (g *guideTest) newClient(url string) *nodeclient.Client {
 	client, err := nodeclient.New(url, g.readToken())
-	requireNoError(g.t, err)
+	require.NoError(g.t, err)
 	g.t.Cleanup(client.Close)
 	client.RetryTimeout = testTimeout
 	return client
@@ -59,7 +61,7 @@ func (g *guideTest) newClient(url string) *nodeclient.Client {
 
 func (g *guideTest) getJSON(path string, reply any) {
 	g.t.Helper()
-	requireNoError(g.t, g.newClient(g.balancer.url).GetJSON(g.t.Context(), path, reply))
+	require.NoError(g.t, g.newClient(g.balancer.url).GetJSON(g.t.Context(), path, reply))
 }
 
 // statementRow is the fields of a statement's row that every version has.
@@ -151,7 +153,7 @@ func (g *guideTest) runFirstNodeGuide() {
 // closeLedgers returns once the node behind the load balancer has them.
 func (g *guideTest) closeLedgers(count int) {
 	for range count {
-		requireNoError(g.t, g.live.CloseLedger(g.t.Context()))
+		require.NoError(g.t, g.live.CloseLedger(g.t.Context()))
 	}
 	g.getJSON(fmt.Sprint("/v1/watermark?min_ledger=", g.live.GetTip().Sequence), new(any))
 }
@@ -164,7 +166,7 @@ func (g *guideTest) runDepositsGuide() {
 		"Choose the start": func(runStep func() string) {
 			runStep()
 			requireText(g.t, readTextFile(g.t, g.getPath("last-ledger")), "447\n")
-			requireNoError(g.t, os.WriteFile(g.getPath("last-ledger"), fmt.Append(nil, firstLedger-1), 0o600))
+			require.NoError(g.t, os.WriteFile(g.getPath("last-ledger"), fmt.Append(nil, firstLedger-1), 0o600))
 		},
 		"Read the new ledgers": func(runStep func() string) { readNewLedgers = runStep },
 		"Credit the deposits": func(runStep func() string) {
@@ -186,7 +188,7 @@ func (g *guideTest) runDepositsGuide() {
 	}
 	for line := range strings.Lines(readTextFile(g.t, g.getPath("deposits.jsonl"))) {
 		actual = append(actual, statementRow{})
-		requireNoError(g.t, json.Unmarshal([]byte(line), &actual[len(actual)-1]))
+		require.NoError(g.t, json.Unmarshal([]byte(line), &actual[len(actual)-1]))
 	}
 	if len(expected) == 0 || !slices.Equal(expected, actual) {
 		g.t.Fatalf("deposits: expected %v, which must not be empty, actual %v", expected, actual)
@@ -196,7 +198,7 @@ func (g *guideTest) runDepositsGuide() {
 // sumColumn adds a column of the CSV file name, in the rows below the header that contain text.
 func (g *guideTest) sumColumn(name, title, text string) string {
 	rows, err := csv.NewReader(strings.NewReader(readTextFile(g.t, g.getPath(name)))).ReadAll()
-	requireNoError(g.t, err)
+	require.NoError(g.t, err)
 	sum := new(big.Rat)
 	for _, row := range rows[1:] {
 		if amount, isNumber := new(big.Rat).SetString(row[slices.Index(rows[0], title)]); isNumber && slices.Contains(row, text) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 )
 
@@ -22,7 +24,7 @@ func TestHangupEndsNoRole(t *testing.T) {
 	supervisor := startSync(t, t.TempDir(), source)
 	supervisor.waitForOutput(t, "Query endpoint: ")
 	for _, process := range append(processes, supervisor) {
-		requireNoError(t, process.Process.Signal(syscall.SIGHUP))
+		require.NoError(t, process.Process.Signal(syscall.SIGHUP))
 		process.waitForOutput(t, "received SIGHUP")
 	}
 	cluster.requireSynced(source)

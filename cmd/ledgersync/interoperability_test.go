@@ -19,6 +19,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/generator"
@@ -55,7 +56,7 @@ func (p *commandProcess) waitForEndpoint(t *testing.T, ledger chain.Sequence) st
 func downloadBody(t *testing.T, url string, expectedStatus int) []byte {
 	t.Helper()
 	response, err := http.Get(url)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err != nil || response.StatusCode != expectedStatus {
@@ -66,7 +67,7 @@ func downloadBody(t *testing.T, url string, expectedStatus int) []byte {
 
 func downloadStatus(t *testing.T, url string) (status protocol.Status) {
 	t.Helper()
-	requireNoError(t, json.Unmarshal(downloadBody(t, url+"/v1/status", http.StatusOK), &status))
+	require.NoError(t, json.Unmarshal(downloadBody(t, url+"/v1/status", http.StatusOK), &status))
 	return status
 }
 
@@ -87,7 +88,7 @@ func decodeArchiveFile(t *testing.T, path string, content []byte, clearsMerges b
 				Next       pendingMerge
 			}
 		}
-		requireNoError(t, json.Unmarshal(content, &state))
+		require.NoError(t, json.Unmarshal(content, &state))
 		if clearsMerges {
 			for index := range state.CurrentBuckets {
 				state.CurrentBuckets[index].Next = pendingMerge{}
@@ -96,9 +97,9 @@ func decodeArchiveFile(t *testing.T, path string, content []byte, clearsMerges b
 		return state
 	}
 	decompressor, err := gzip.NewReader(bytes.NewReader(content))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	plain, err := io.ReadAll(decompressor)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return plain
 }
 
@@ -110,7 +111,7 @@ func requireSameArchive(t *testing.T, directory, url string) {
 // compareArchives is requireSameArchive. With expectsClearedMerges, the node's state files must have no pending merge.
 func compareArchives(t *testing.T, directory, url string, expectsClearedMerges bool) {
 	fileCount := 0
-	requireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -187,9 +188,9 @@ func requireRealTransactions(t *testing.T, reference testutil.ReferenceArchive, 
 	var source string
 	for checkpoint := reference.Range.First.Checkpoint(); checkpoint <= reference.Range.Last; checkpoint += chain.CheckpointLedgers {
 		file, err := os.Open(filepath.Join(reference.Directory, archive.GetCheckpointPath(archive.CategoryResults, checkpoint)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		stream, err := xdr.NewGzStream(file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for record := new(xdr.TransactionHistoryResultEntry); stream.ReadOne(record) == nil; record = new(xdr.TransactionHistoryResultEntry) {
 			for _, pair := range record.TxResultSet.Results {
 				var actual struct {
@@ -199,9 +200,9 @@ func requireRealTransactions(t *testing.T, reference testutil.ReferenceArchive, 
 					Meta     []byte     `json:"meta_xdr"`
 				}
 				hash := pair.TransactionHash.HexString()
-				requireNoError(t, json.Unmarshal(downloadBody(t, url+"/v1/transactions/"+hash, http.StatusOK), &actual))
+				require.NoError(t, json.Unmarshal(downloadBody(t, url+"/v1/transactions/"+hash, http.StatusOK), &actual))
 				var envelope xdr.TransactionEnvelope
-				requireNoError(t, xdr.SafeUnmarshal(actual.Envelope, &envelope))
+				require.NoError(t, xdr.SafeUnmarshal(actual.Envelope, &envelope))
 				actualHash, err := network.HashTransactionInEnvelope(envelope, reference.Passphrase)
 				if err != nil || actualHash != pair.TransactionHash || actual.Ledger != record.LedgerSeq || !bytes.Equal(actual.Result, segmenttest.Encode(t, pair.Result)) || (actual.Meta != nil) != hasMeta {
 					t.Fatalf("transaction %s of ledger %d: actual %+v", hash, record.LedgerSeq, actual)
@@ -234,12 +235,12 @@ func TestUnsupportedProtocolIsAnnouncedAndStopsTheSync(t *testing.T) {
 func TestUnsupportedOperationStopsTheSyncAtItsLedger(t *testing.T) {
 	t.Parallel()
 	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: scenario.Chain{Seed: 1, Ledgers: 63, Accounts: 10, Zipf: 1.1, Load: []scenario.LoadPoint{{0, 1}}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	var batch chain.Batch
 	for range 63 {
 		closed, err := stream.CloseLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		batch.Ledgers, batch.Snapshot = append(batch.Ledgers, closed.Ledger), closed.Snapshot
 	}
 	defer batch.Snapshot.Release()
@@ -250,15 +251,15 @@ func TestUnsupportedOperationStopsTheSyncAtItsLedger(t *testing.T) {
 	}}}
 	last := &batch.Ledgers[62]
 	var entry xdr.LedgerHeaderHistoryEntry
-	requireNoError(t, xdr.SafeUnmarshal(last.Header, &entry))
+	require.NoError(t, xdr.SafeUnmarshal(last.Header, &entry))
 	record, setHash := archive.EncodeLegacyRecord(last.Sequence, last.PreviousHash, [][]byte{segmenttest.Encode(t, restore)})
 	entry.Header.ScpValue.TxSetHash = xdr.Hash(setHash)
 	*last, err = archive.NewLedger(archive.EncodeHeaderRecord(segmenttest.Encode(t, entry.Header)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	last.Transactions = record
 	mirror := t.TempDir()
 	_, err = generator.WriteCheckpoint(mirror, batch)
-	requireNoError(t, errors.Join(err, generator.WriteRootState(mirror, batch.Snapshot.State)))
+	require.NoError(t, errors.Join(err, generator.WriteRootState(mirror, batch.Snapshot.State)))
 
 	startSyncFromMirror(t, mirror, "--trusted-hash", formatAnchor(last.Sequence, last.Hash), "--exit-when-synced").
 		requireExit(t, exitFailure, "halted at ledger 62: ledger 63 uses operation RestoreFootprint", "--engine none")
@@ -279,7 +280,7 @@ func TestSecondNodeSyncsFromTheFirst(t *testing.T) {
 		Hash          chain.Hash `json:"hash"`
 		ContentDigest chain.Hash `json:"content_digest"`
 	}
-	requireNoError(t, json.Unmarshal(downloadBody(t, fmt.Sprint(complete, "/v1/ledgers/", watermark), http.StatusOK), &expected))
+	require.NoError(t, json.Unmarshal(downloadBody(t, fmt.Sprint(complete, "/v1/ledgers/", watermark), http.StatusOK), &expected))
 	first := startSyncFromMirror(t, source.ArchiveDirectory, "--trusted-hash", formatAnchor(watermark, expected.Hash), "--stores", "3").waitForEndpoint(t, watermark)
 	startSyncFromMirror(t, first+"/archive", "--network", first+"/rpc", "--exit-when-synced").
 		requireExit(t, exitSuccess, "Synced to ledger 1000 ", expected.ContentDigest.String())

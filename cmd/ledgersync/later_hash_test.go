@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
@@ -20,7 +22,7 @@ func TestRestartWithOneLaterHashReadsEarlierHeadersFromTheStores(t *testing.T) {
 			parameters.Upgrades = []scenario.Upgrade{upgrade}
 			source, directory := generatortest.GenerateFrom(t, parameters), t.TempDir()
 			anchors, err := archive.LoadAnchors(source.TrustedHashesPath, nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			var output string
 			for _, indexes := range [][2]int{{0, len(anchors) - 2}, {len(anchors) - 1, len(anchors)}} {
 				arguments := []string{"--mirror", source.ArchiveDirectory, "--remote-level", "5", "--exit-when-synced"}
@@ -30,7 +32,7 @@ func TestRestartWithOneLaterHashReadsEarlierHeadersFromTheStores(t *testing.T) {
 				output = startCommand(t, listSyncArguments(directory, arguments)...).requireExit(t, exitSuccess)
 			}
 			paths, err := filepath.Glob(filepath.Join(directory, "logs", "worker*"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, path := range paths {
 				output += readTextFile(t, path)
 			}

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/chain"
@@ -71,7 +73,7 @@ func (c *memberCluster) start(names ...string) {
 // kill ends the processes together, so that none can take over the vote of another.
 func (c *memberCluster) kill(names ...string) {
 	for _, name := range names {
-		requireNoError(c.t, c.processes[name].Process.Kill())
+		require.NoError(c.t, c.processes[name].Process.Kill())
 	}
 	for _, name := range names {
 		c.processes[name].waitForExit()
@@ -80,7 +82,7 @@ func (c *memberCluster) kill(names ...string) {
 
 func (c *memberCluster) wipe(names ...string) {
 	for _, name := range names {
-		requireNoError(c.t, os.RemoveAll(filepath.Join(c.directory, name)))
+		require.NoError(c.t, os.RemoveAll(filepath.Join(c.directory, name)))
 	}
 }
 
@@ -115,7 +117,7 @@ func (c *memberCluster) waitForStatus(description string, condition func(*protoc
 			return false
 		}
 		status = new(protocol.Status)
-		requireNoError(c.t, json.Unmarshal([]byte(body), status))
+		require.NoError(c.t, json.Unmarshal([]byte(body), status))
 		if status.Watermark < c.watermark {
 			c.t.Fatalf("the watermark fell from %d to %d", c.watermark, status.Watermark)
 		}
@@ -221,7 +223,7 @@ func TestLostMajorityIsRemovedOnlyAsUnsafe(t *testing.T) {
 		expected = c.waitUntilSynced(3)
 		c.kill(lost...)
 		stored, _, err := nodestate.Read(vfs.OS{}, filepath.Join(c.directory, "store-0"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		voterCount = len(stored.Consensus.Voters)
 	}
 	c.kill("worker-0")
@@ -285,7 +287,7 @@ func TestCoordinatorsMoveToOtherAddressesAndGrowToThree(t *testing.T) {
 	c.wipe("coordinator-0")
 	addresses := listFreeAddresses(t, 3)
 	configuration := strings.Replace(readTextFile(t, c.configPath), c.addresses[0], strings.Join(addresses, `","`), 1)
-	requireNoError(t, os.WriteFile(c.configPath, []byte(configuration), 0o600))
+	require.NoError(t, os.WriteFile(c.configPath, []byte(configuration), 0o600))
 	c.addresses = addresses
 	c.start("coordinator-0", "coordinator-1", "coordinator-2")
 	for _, name := range []string{"store-0", "store-1", "store-2"} {
@@ -356,7 +358,7 @@ func TestSyncResumesWithFewerCoordinatorsAndADamagedLayout(t *testing.T) {
 	runSync("--coordinators", "3", "--stores", "3").requireExit(t, exitSuccess)
 	path := filepath.Join(directory, "layout.json")
 	layout := readTextFile(t, path)
-	requireNoError(t, os.WriteFile(path, []byte(strings.Replace(layout, `"node_id":"`, `"node_id":"x`, 1)), 0o644))
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(layout, `"node_id":"`, `"node_id":"x`, 1)), 0o644))
 	runSync().requireExit(t, exitSuccess, "damaged", "Coordinators: 3, stores: 3", "Synced to ledger 255")
 	if actual := readTextFile(t, path); actual != layout {
 		t.Errorf("expected the restored layout %s, actual %s", layout, actual)
@@ -367,8 +369,8 @@ func TestSyncResumesWithFewerCoordinatorsAndADamagedLayout(t *testing.T) {
 
 	other := t.TempDir()
 	startSync(t, other, source, "--exit-when-synced").requireExit(t, exitSuccess)
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, "store-1")))
-	requireNoError(t, os.Rename(filepath.Join(other, "store-0"), filepath.Join(directory, "store-1")))
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "store-1")))
+	require.NoError(t, os.Rename(filepath.Join(other, "store-0"), filepath.Join(directory, "store-1")))
 	before := describeTree(t, directory)
 	runSync().requireExit(t, exitUsage, "store-1")
 	if after := describeTree(t, directory); after != before {

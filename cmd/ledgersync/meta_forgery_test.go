@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
@@ -35,11 +37,11 @@ func (n *recordedNetwork) startSyncIn(t *testing.T, directory string, arguments 
 // removeSegmentFiles removes every segment of the node in directory.
 func removeSegmentFiles(t *testing.T, directory string) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*", "segments"))
-	if requireNoError(t, err); len(paths) == 0 {
+	if require.NoError(t, err); len(paths) == 0 {
 		t.Fatalf("%s has no segment directory", directory)
 	}
 	for _, path := range paths {
-		requireNoError(t, os.RemoveAll(path))
+		require.NoError(t, os.RemoveAll(path))
 	}
 }
 
@@ -72,7 +74,7 @@ func TestLostStoreDiskIsRepairedWithinAnUnfinishedSegment(t *testing.T) {
 	for _, stitched := range lakes {
 		directory := t.TempDir()
 		n.startSyncIn(t, directory, "--segment-ledgers", "256", "--exit-when-synced", "--meta-source", stitched).requireExit(t, exitSuccess)
-		requireNoError(t, os.RemoveAll(filepath.Join(directory, "store-0")))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "store-0")))
 		n.startSyncIn(t, directory, "--segment-ledgers", "256", "--exit-when-synced", "--meta-source", lakes[0], "--meta-source", lakes[1]).requireExit(t, exitSuccess)
 	}
 }
@@ -130,7 +132,7 @@ func TestInterruptedRepairUploadsNoUncomparedMeta(t *testing.T) {
 	changeIntermediateValue(parsed, balanceByte)
 	const unusableLedger = 62
 	records[unusableLedger-2] = bytes.Clone(records[unusableLedger-2])
-	requireNoError(t, parsed.Parse(records[unusableLedger-2]))
+	require.NoError(t, parsed.Parse(records[unusableLedger-2]))
 	parsed.Set[4] ^= 1 // in the hash of the previous ledger
 	n.startSyncIn(t, directory, "--exit-when-synced", "--meta-source", n.lakeDirectory).requireExit(t, exitSuccess)
 	removeSegmentFiles(t, directory)
@@ -143,8 +145,8 @@ func TestInterruptedRepairUploadsNoUncomparedMeta(t *testing.T) {
 }
 
 func replaceLake(t *testing.T, directory, replacement string) {
-	requireNoError(t, os.RemoveAll(directory))
-	requireNoError(t, os.CopyFS(directory, os.DirFS(replacement)))
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(replacement)))
 }
 
 func TestStitchedTrustedMetaNeedsNoSource(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/support/datastore"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/stellar/chain"
@@ -54,7 +55,7 @@ func requireMethods(t *testing.T, url string, expected string) {
 	t.Helper()
 	for _, path := range []string{"/v1/status", "/v1/audit"} {
 		var reply struct{ Provenance []chain.Provenance }
-		requireNoError(t, json.Unmarshal(downloadBody(t, url+path, http.StatusOK), &reply))
+		require.NoError(t, json.Unmarshal(downloadBody(t, url+path, http.StatusOK), &reply))
 		var runs []string
 		for _, run := range reply.Provenance {
 			runs = append(runs, fmt.Sprint(run.Method, " ", run.Range))
@@ -72,13 +73,13 @@ func (n *recordedNetwork) requireRecordedAnswers(t *testing.T, url string) (even
 	final := map[string]*xdr.LedgerEntry{}
 	for _, ledger := range n.Ledgers {
 		var parsed ledgermeta.Ledger
-		requireNoError(t, parsed.Parse(ledger.Meta))
+		require.NoError(t, parsed.Parse(ledger.Meta))
 		balances := map[string]xdr.Int64{}
-		requireNoError(t, parsed.VisitChanges(func(changes *[]ledgermeta.Change) error {
+		require.NoError(t, parsed.VisitChanges(func(changes *[]ledgermeta.Change) error {
 			for _, change := range *changes {
 				entry := new(xdr.LedgerEntry)
 				if delete(final, string(change.Key)); change.Entry != nil {
-					requireNoError(t, entry.UnmarshalBinary(change.Entry))
+					require.NoError(t, entry.UnmarshalBinary(change.Entry))
 					final[string(change.Key)] = entry
 				}
 				if account := entry.Data.Account; account != nil {
@@ -96,7 +97,7 @@ func (n *recordedNetwork) requireRecordedAnswers(t *testing.T, url string) (even
 		for _, transaction := range parsed.Transactions {
 			if len(transaction.Events) > 4 {
 				var first xdr.ContractEvent
-				requireNoError(t, first.UnmarshalBinary(transaction.Events[4:]))
+				require.NoError(t, first.UnmarshalBinary(transaction.Events[4:]))
 				requireEvent(t, client, ledger.Sequence, first)
 				eventCount++
 			}
@@ -109,7 +110,7 @@ func (n *recordedNetwork) requireRecordedAnswers(t *testing.T, url string) (even
 		ttlKey := xdr.LedgerKey{Type: xdr.LedgerEntryTypeTtl, Ttl: &xdr.LedgerKeyTtl{KeyHash: sha256.Sum256([]byte(key))}}
 		expected := uint32(final[string(laketest.Encode(t, ttlKey))].Data.Ttl.LiveUntilLedgerSeq)
 		reply, err := client.GetLedgerEntries(t.Context(), rpc.GetLedgerEntriesRequest{Keys: []string{base64.StdEncoding.EncodeToString([]byte(key))}})
-		if requireNoError(t, err); len(reply.Entries) != 1 || reply.Entries[0].LiveUntilLedgerSeq == nil {
+		if require.NoError(t, err); len(reply.Entries) != 1 || reply.Entries[0].LiveUntilLedgerSeq == nil {
 			t.Fatalf("contract code %x: expected one entry with a TTL, actual %d entries", key, len(reply.Entries))
 		}
 		// Stellar RPC gives 0 for an entry that has expired.
@@ -129,7 +130,7 @@ func requireEvent(t *testing.T, client *rpcclient.Client, ledger chain.Sequence,
 		filter.Topics = []rpc.TopicFilter{{{ScVal: laketest.Encode(t, topics[0])}, {Wildcard: new(rpc.WildCardZeroOrMore)}}}
 	}
 	reply, err := client.GetEvents(t.Context(), rpc.GetEventsRequest{StartLedger: uint32(ledger), EndLedger: uint32(ledger + 1), Filters: []rpc.EventFilter{filter}, Pagination: &rpc.PaginationOptions{Limit: 10000}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	value := base64.StdEncoding.EncodeToString(laketest.Encode(t, expected.Body.V0.Data))
 	if !slices.ContainsFunc(reply.Events, func(event rpc.EventInfo) bool { return event.ValueXDR == value }) {
 		t.Errorf("getEvents of ledger %d: none of %d events has the value %s", ledger, len(reply.Events), value)
@@ -142,22 +143,22 @@ func (n *recordedNetwork) requireExportedLake(t *testing.T, url string, last cha
 	arguments = append([]string{"export", "--node", url, "--format", "data-lake", "--output", directory}, arguments...)
 	startCommand(t, arguments...).requireExit(t, exitSuccess, fmt.Sprintf("ledgers 2..%d ", last), " 0 kept")
 	store, err := datastore.NewFilesystemDataStoreWithPath(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	schema, err := datastore.LoadSchema(t.Context(), store, datastore.DataStoreConfig{NetworkPassphrase: n.Passphrase})
-	requireNoError(t, err)
-	requireNoError(t, os.Truncate(filepath.Join(directory, schema.GetObjectKeyFromSequenceNumber(150)), 20))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(filepath.Join(directory, schema.GetObjectKeyFromSequenceNumber(150)), 20))
 	startCommand(t, arguments[:7]...).requireExit(t, exitSuccess, " 1 objects written")
 	startCommand(t, append(arguments[:7:7], "--ledgers-per-batch", "7")...).requireExit(t, exitFailure, "holds a lake with --ledgers-per-batch")
 
 	backend, err := ledgerbackend.NewBufferedStorageBackend(ledgerbackend.BufferedStorageBackendConfig{BufferSize: 8, NumWorkers: 4, RetryWait: time.Millisecond}, store, schema)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer backend.Close()
-	requireNoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(2, uint32(last))))
+	require.NoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(2, uint32(last))))
 	for _, expected := range n.Ledgers[:last-1] {
 		coreMeta, err := ledgermeta.ConvertToCoreForm(expected.Meta)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual, err := backend.GetLedger(t.Context(), uint32(expected.Sequence))
-		if requireNoError(t, err); !bytes.Equal(laketest.Encode(t, actual), coreMeta) {
+		if require.NoError(t, err); !bytes.Equal(laketest.Encode(t, actual), coreMeta) {
 			t.Fatalf("the exported meta of ledger %d differs from the core form of the recorded one", expected.Sequence)
 		}
 	}
@@ -215,7 +216,7 @@ func (n *recordedNetwork) copyRecords(t *testing.T) ([][]byte, chain.Sequence, *
 	index := slices.IndexFunc(n.Ledgers, func(ledger chain.Ledger) bool { return ledger.Results != nil && ledger.Header[35] >= 20 })
 	records[index] = bytes.Clone(records[index])
 	var parsed ledgermeta.Ledger
-	requireNoError(t, parsed.Parse(records[index]))
+	require.NoError(t, parsed.Parse(records[index]))
 	return records, n.Ledgers[index].Sequence, &parsed
 }
 

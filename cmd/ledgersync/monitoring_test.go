@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/testutil"
 )
@@ -23,7 +25,7 @@ func getDeployPath(name string) string {
 func readTextFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -104,7 +106,7 @@ func startPrometheus(t *testing.T, urls map[string]string) string {
 		"--storage.tsdb.path", t.TempDir(), "--web.listen-address", "127.0.0.1:0")
 	var output lockedBuffer
 	command.Stderr = &output
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	var match []string
 	pattern := regexp.MustCompile(`"Listening on".* address=(\S+)\s`)
@@ -122,7 +124,7 @@ func requireDashboardResults(t *testing.T, prometheusURL string) {
 			Targets []struct{ Expr, LegendFormat string }
 		}
 	}
-	requireNoError(t, json.Unmarshal([]byte(readTextFile(t, getDeployPath("grafana/dashboard.json"))), &dashboard))
+	require.NoError(t, json.Unmarshal([]byte(readTextFile(t, getDeployPath("grafana/dashboard.json"))), &dashboard))
 	queryCount := 0
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {

@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -28,6 +30,6 @@ func TestSettingsCommandChecksTheNetworkRemoval(t *testing.T) {
 	_, anchor := generateAnchoredArchive(t, 63)
 	directory := t.TempDir()
 	_, err := startNodeIn(t, directory, "", "--mirror", throttled.URL, "--trusted-hash", anchor).client.GetStatus(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	startCommand(t, "settings", "set", "--data", directory, "network=none").requireExit(t, exitFailure, "the sync is unfinished")
 }

@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
@@ -42,8 +44,8 @@ func TestNextNodeReplacesTheRelease(t *testing.T) {
 	}
 	g := startGuideTest(t)
 	for _, name := range []string{"application.token", "operator.token", "node/tokens.toml", "next/tokens.toml", "next/clone.token"} {
-		requireNoError(t, os.MkdirAll(filepath.Dir(g.getPath(name)), 0o700))
-		requireNoError(t, os.WriteFile(g.getPath(name), []byte(secretPrefix+"bare\n"), 0o600))
+		require.NoError(t, os.MkdirAll(filepath.Dir(g.getPath(name)), 0o700))
+		require.NoError(t, os.WriteFile(g.getPath(name), []byte(secretPrefix+"bare\n"), 0o600))
 	}
 	binary, tokenFlag := filepath.Join(directory, "ledgersync-ad0d03ff"), "--token-file="+g.getPath("operator.token")
 	release := startProgram(t, nil, nil, binary, listSyncArguments(t.TempDir(), []string{"--stores", "2", tokenFlag,
@@ -117,7 +119,7 @@ func (g *guideTest) runNextNodeGuide(oldNode *retiringNode) {
 	poller.requireCompleteRecord()
 	testutil.WaitUntilWithin(g.t, testTimeout, "a status with 3 stores, and without errors or the old node", func() bool {
 		status, err := poller.client.GetStatus(g.t.Context())
-		requireNoError(g.t, err)
+		require.NoError(g.t, err)
 		hasOldNode := slices.ContainsFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool {
 			return strings.HasPrefix(mirror.URL, oldNode.urls[0])
 		})
@@ -173,13 +175,13 @@ func (g *guideTest) requireCursorsContinue(oldNode *retiringNode, newURL string)
 			var first struct {
 				NextCursor string `json:"next_cursor"`
 			}
-			requireNoError(g.t, client.GetJSON(g.t.Context(), path, &first))
+			require.NoError(g.t, client.GetJSON(g.t.Context(), path, &first))
 			if first.NextCursor == "" {
 				g.t.Errorf("%s: expected a second page on node %d", path, index)
 			}
 			failures[index] = newClient.GetJSON(g.t.Context(), path+"&cursor="+first.NextCursor, &pages[index])
 		}
-		requireNoError(g.t, failures[0])
+		require.NoError(g.t, failures[0])
 		if oldNode.isRelease && isRefusedFromRelease {
 			requireText(g.t, fmt.Sprint(failures[1]), "HTTP status 400")
 		} else if !reflect.DeepEqual(pages[0], pages[1]) {
@@ -396,7 +398,7 @@ func (p *switchPoller) requireCompleteRecord() {
 	}
 	actualIDs := p.eventIDs
 	p.ctx, p.eventIDs, p.eventCursor = p.t.Context(), nil, ""
-	requireNoError(p.t, p.readEvents(last))
+	require.NoError(p.t, p.readEvents(last))
 	if len(actualIDs) == 0 || len(actualIDs) > len(p.eventIDs) || !slices.Equal(p.eventIDs[:len(actualIDs)], actualIDs) {
 		p.t.Errorf("events: expected a prefix of %v, actual %v", p.eventIDs, actualIDs)
 	}

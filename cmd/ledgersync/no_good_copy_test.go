@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/network"
@@ -136,7 +138,7 @@ func listShortWindowTrustArguments(t *testing.T, source *generatortest.Chain, tr
 	}
 	options := network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: network.MinRetentionLedgers}
 	live, err := network.Open(t.Context(), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(live.Close)
 	server := httptest.NewServer(live)
 	t.Cleanup(server.Close)
@@ -146,16 +148,16 @@ func listShortWindowTrustArguments(t *testing.T, source *generatortest.Chain, tr
 func TestUnpublishedCheckpointsAreNeitherAHaltNorHeldAgainstAMirror(t *testing.T) {
 	t.Parallel()
 	source, published := generatortest.Generate(t, 1023, 2), t.TempDir()
-	requireNoError(t, os.CopyFS(published, os.DirFS(source.ArchiveDirectory)))
+	require.NoError(t, os.CopyFS(published, os.DirFS(source.ArchiveDirectory)))
 	var paths []string
 	for _, checkpoint := range []chain.Sequence{959, 1023} {
 		for _, category := range []archive.Category{archive.CategoryLedger, archive.CategoryTransactions, archive.CategoryResults, archive.CategoryHistory} {
 			paths = append(paths, archive.GetCheckpointPath(category, checkpoint))
-			requireNoError(t, os.Remove(filepath.Join(published, paths[len(paths)-1])))
+			require.NoError(t, os.Remove(filepath.Join(published, paths[len(paths)-1])))
 		}
 	}
 	state, err := os.ReadFile(filepath.Join(published, archive.GetCheckpointPath(archive.CategoryHistory, 895)))
-	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(published, archive.RootStatePath), state, 0o644)))
+	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(published, archive.RootStatePath), state, 0o644)))
 	var nodes []*commandProcess
 	retried := make(chan struct{}, len(trustModes))
 	for _, trust := range trustModes {
@@ -184,7 +186,7 @@ func TestUnpublishedCheckpointsAreNeitherAHaltNorHeldAgainstAMirror(t *testing.T
 		}
 	}
 	for _, path := range paths {
-		requireNoError(t, os.Link(filepath.Join(source.ArchiveDirectory, path), filepath.Join(published, path)))
+		require.NoError(t, os.Link(filepath.Join(source.ArchiveDirectory, path), filepath.Join(published, path)))
 	}
 	for _, node := range nodes {
 		node.waitForOutput(t, "Synced to ledger 1023")
@@ -194,8 +196,8 @@ func TestUnpublishedCheckpointsAreNeitherAHaltNorHeldAgainstAMirror(t *testing.T
 func TestWrongTrustedHashIsListedBeforeTheFileIsDue(t *testing.T) {
 	t.Parallel()
 	source, lagging := generatortest.Generate(t, 255, 1), t.TempDir()
-	requireNoError(t, os.CopyFS(lagging, os.DirFS(source.ArchiveDirectory)))
-	requireNoError(t, os.Remove(filepath.Join(lagging, archive.GetCheckpointPath(archive.CategoryLedger, 255))))
+	require.NoError(t, os.CopyFS(lagging, os.DirFS(source.ArchiveDirectory)))
+	require.NoError(t, os.Remove(filepath.Join(lagging, archive.GetCheckpointPath(archive.CategoryLedger, 255))))
 	nodeURL := startCommand(t, "sync", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--workers", "1", "--mirror", source.ArchiveDirectory, "--mirror", lagging,
 		"--trusted-hash", "255:"+strings.Repeat("ab", 32), "--publish-grace", "1h").waitForOutput(t, endpointMarker)
 	testutil.WaitUntilWithin(t, testTimeout, "an error about the trusted hash", func() bool {

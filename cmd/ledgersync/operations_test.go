@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
@@ -91,12 +93,12 @@ type auditReport struct {
 // parseAuditReport checks that the segments of a report lead from genesis to its watermark, through the trusted hashes of source.
 func parseAuditReport(t *testing.T, source *generatortest.Chain, text string) (report auditReport) {
 	t.Helper()
-	requireNoError(t, json.Unmarshal([]byte(text), &report))
+	require.NoError(t, json.Unmarshal([]byte(text), &report))
 	if strings.Contains(text, ": null") || !strings.Contains(text, `"lost_leases": [`) {
 		t.Errorf("expected every list and no null, actual:\n%s", text)
 	}
 	anchors, err := archive.LoadAnchors(source.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.Equal(report.TrustedHashes, anchors) || report.Engine != "replay" || report.Build.GoVersion == "" {
 		t.Errorf("expected the trusted hashes, the engine and the build, actual:\n%s", text)
 	}
@@ -116,8 +118,8 @@ func parseAuditReport(t *testing.T, source *generatortest.Chain, text string) (r
 // moveFile moves an archive file of source into a new directory, which it returns.
 func moveFile(t *testing.T, source *generatortest.Chain, path string) string {
 	directory := t.TempDir()
-	requireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o755))
-	requireNoError(t, os.Rename(filepath.Join(source.ArchiveDirectory, path), filepath.Join(directory, path)))
+	require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o755))
+	require.NoError(t, os.Rename(filepath.Join(source.ArchiveDirectory, path), filepath.Join(directory, path)))
 	return directory
 }
 
@@ -152,7 +154,7 @@ func TestSyncWritesAnAuditReport(t *testing.T) {
 	startSync(t, directory, source, "--audit-report", "/absent/audit.json").requireExit(t, exitUsage, "--audit-report /absent/audit.json")
 	startSync(t, directory, source, "--exit-when-synced", "--audit-report", path).requireExit(t, exitSuccess)
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if report := parseAuditReport(t, source, string(content)); report.Watermark != 703 || report.MirrorBytesFetched == 0 {
 		t.Errorf("expected watermark 703 and fetched bytes, actual %+v", report.Audit)
 	}
@@ -205,7 +207,7 @@ func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 	})
 	removeStore("drained", drained)
 
-	requireNoError(t, replaced.Process.Kill())
+	require.NoError(t, replaced.Process.Kill())
 	cluster.waitForStatus("the loss of a store", func(status *protocol.Status) bool {
 		store, _ := findStore(status, "replaced")
 		return !store.Connected
@@ -219,7 +221,7 @@ func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 		t.Errorf("expected segments on the added store and an unchanged node, actual %+v", after)
 	}
 
-	requireNoError(t, added.Process.Kill())
+	require.NoError(t, added.Process.Kill())
 	cluster.administer("store", "drain", "added")
 	cluster.waitForStatus("the drain of a dead store", func(status *protocol.Status) bool {
 		return len(status.Stores) == 2 && status.Progress.SegmentsUnderReplicated == 0
@@ -325,14 +327,14 @@ func TestSettingsApplyReplacesAMirrorOfTheConfiguration(t *testing.T) {
 	cluster.startStore("store-0")
 	cluster.waitForStatus("the passphrase", func(status *protocol.Status) bool { return status.Identity.Passphrase != "" })
 	content, err := os.ReadFile(cluster.configPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	edited := strings.ReplaceAll(string(content), strings.TrimSuffix(removed.url, "/"), strings.TrimSuffix(added.url, "/"))
-	requireNoError(t, os.WriteFile(cluster.configPath, []byte(edited), 0o600))
+	require.NoError(t, os.WriteFile(cluster.configPath, []byte(edited), 0o600))
 	cluster.administer("settings", "apply")
 	cluster.startWorker("fast")
 	status := cluster.requireSynced(source)
 	expectedName, err := mirror.NormalizeURL(added.url)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(status.Mirrors) != 1 || status.Mirrors[0].URL != expectedName || status.Mirrors[0].FilesVerified == 0 {
 		t.Errorf("expected only the mirror %s, actual %+v", added.url, status.Mirrors)
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -24,7 +25,7 @@ func TestBindMountedOutputIsRefusedBeforeTheWork(t *testing.T) {
 	for _, directoryFlags := range []uintptr{0, unix.MS_RDONLY} {
 		directory := t.TempDir()
 		hostPath, path := filepath.Join(t.TempDir(), "host.csv"), filepath.Join(directory, "report.csv")
-		requireNoError(t, errors.Join(
+		require.NoError(t, errors.Join(
 			os.WriteFile(hostPath, []byte("previous"), 0o600), unix.Mount("tmpfs", directory, "tmpfs", 0, ""), os.WriteFile(path, nil, 0o600),
 			unix.Mount("", directory, "", unix.MS_REMOUNT|directoryFlags, ""), unix.Mount(hostPath, path, "", unix.MS_BIND, ""),
 		))
@@ -35,7 +36,7 @@ func TestBindMountedOutputIsRefusedBeforeTheWork(t *testing.T) {
 
 func TestOutputToDevStdoutUsesTheInheritedDescriptor(t *testing.T) {
 	linkPath := filepath.Join(t.TempDir(), "report.csv")
-	requireNoError(t, os.Symlink("/dev/stdout", linkPath))
+	require.NoError(t, os.Symlink("/dev/stdout", linkPath))
 	for _, path := range []string{"/dev/stdout", "/dev/fd/1", "/proc/self/fd/1", linkPath} {
 		command, actual := new(cobra.Command), new(strings.Builder)
 		command.SetOut(actual)
@@ -51,10 +52,10 @@ func TestOutputToDevStdoutUsesTheInheritedDescriptor(t *testing.T) {
 
 func TestOutputOfAnotherUserInAStickyDirectoryIsRefused(t *testing.T) {
 	directory, err := os.MkdirTemp("/tmp", "sticky") // Another user must reach it.
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "report.csv")
-	requireNoError(
+	require.NoError(
 		t,
 		errors.Join(os.Chmod(directory, 0o777|os.ModeSticky), os.WriteFile(path, []byte("previous"), 0o644), os.Chmod(path, 0o666)),
 	)
@@ -73,7 +74,7 @@ func TestOutputKeepsItsOwnerAndGroup(t *testing.T) {
 		t.Skipf("no permission to change an owner: %v", err)
 	}
 	var actual unix.Stat_t
-	requireNoError(t, errors.Join(writeOutputText(path, "rows", nil), unix.Stat(path, &actual)))
+	require.NoError(t, errors.Join(writeOutputText(path, "rows", nil), unix.Stat(path, &actual)))
 	if actual.Uid != 1234 || actual.Gid != 5678 {
 		t.Errorf("expected the owner 1234:5678, actual %d:%d", actual.Uid, actual.Gid)
 	}

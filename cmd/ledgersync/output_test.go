@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgersync/internal/storage/segment/segmenttest"
+	"github.com/stretchr/testify/require"
 )
 
 func writeOutputText(path, text string, result error) error {
@@ -24,7 +24,7 @@ func writeOutputText(path, text string, result error) error {
 func TestOutputBehindSymbolicLinksIsReplacedOnlyOnSuccess(t *testing.T) {
 	directory := t.TempDir()
 	linkPath, targetPath := filepath.Join(directory, "latest.csv"), filepath.Join(directory, "reports", "2024.csv")
-	segmenttest.RequireNoError(t, errors.Join(
+	require.NoError(t, errors.Join(
 		os.MkdirAll(filepath.Join(directory, "reports", "links"), 0o755), os.Symlink("reports/links", filepath.Join(directory, "links")),
 		os.Symlink("../2024.csv", filepath.Join(directory, "links", "year.csv")), os.Symlink("links/year.csv", linkPath),
 	))
@@ -43,9 +43,9 @@ func TestOutputBehindSymbolicLinksIsReplacedOnlyOnSuccess(t *testing.T) {
 
 func TestOutputToADescriptorKeepsItsFile(t *testing.T) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "redirected.csv"))
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
-	segmenttest.RequireNoError(t, writeOutputText(fmt.Sprint("/dev/fd/", file.Fd()), "rows", nil))
+	require.NoError(t, writeOutputText(fmt.Sprint("/dev/fd/", file.Fd()), "rows", nil))
 	if actual, err := io.ReadAll(file); string(actual) != "rows" {
 		t.Fatalf("expected the rows in the descriptor's file, actual %q, error %v", actual, err)
 	}
@@ -53,7 +53,7 @@ func TestOutputToADescriptorKeepsItsFile(t *testing.T) {
 
 func TestOutputKeepsItsModeAndIsWholeAfterOverlappingCommands(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "2024.csv")
-	segmenttest.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	err := writeOutput(nil, path, func(output io.Writer) error {
 		otherErr := writeOutputText(path, "the longer rows of another command", nil)
 		_, err := io.WriteString(output, "rows")
@@ -63,7 +63,7 @@ func TestOutputKeepsItsModeAndIsWholeAfterOverlappingCommands(t *testing.T) {
 		t.Errorf("expected the rows of the command that ended last, actual %q, error %v", actual, errors.Join(err, readErr))
 	}
 	info, err := os.Stat(path)
-	if segmenttest.RequireNoError(t, err); info.Mode() != 0o600 {
+	if require.NoError(t, err); info.Mode() != 0o600 {
 		t.Errorf("expected mode 0600, actual %s", info.Mode())
 	}
 }
@@ -97,9 +97,9 @@ func requireRefusedOutput(t *testing.T, path, contentPath string) {
 func TestUnusableOutputIsRefusedBeforeTheWork(t *testing.T) {
 	path := writeTestFile(t, "report.csv", "previous")
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
-	segmenttest.RequireNoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX)) // The refusal must not wait for the caller's lock.
+	require.NoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX)) // The refusal must not wait for the caller's lock.
 	directory := filepath.Dir(path)
 	for _, output := range []string{
 		fmt.Sprint("/dev/fd/", file.Fd()), "/dev/fd/99999", directory,
@@ -112,9 +112,9 @@ func TestUnusableOutputIsRefusedBeforeTheWork(t *testing.T) {
 func TestOutputIsAppendedToADescriptorInAppendMode(t *testing.T) {
 	path := writeTestFile(t, "report.csv", "previous\n")
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
-	segmenttest.RequireNoError(t, writeOutputText(fmt.Sprint("/dev/fd/", file.Fd()), "rows", nil))
+	require.NoError(t, writeOutputText(fmt.Sprint("/dev/fd/", file.Fd()), "rows", nil))
 	if actual := readTextFile(t, path); actual != "previous\nrows" {
 		t.Errorf("expected the rows after the previous content, actual %q", actual)
 	}

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/network"
@@ -39,15 +41,15 @@ func TestLakeIsExportedThroughThrottlingAndReadAnonymously(t *testing.T) {
 
 	location := server.GetURL(s3test.PublicBucket, "lake")
 	bucket, err := objectstore.OpenS3(location)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reply, err := bucket.SendRequest(t.Context(), sep54.NewLayout(8, 0).GetPath(2), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reply.Body.Close()
 	getHeader := func(ledger chain.Sequence) archive.Header {
 		stored, err := node.client.GetHeader(t.Context(), ledger)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		header, err := archive.ParseHeader(stored.Header)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return header
 	}
 	for name, expected := range map[string]any{
@@ -59,7 +61,7 @@ func TestLakeIsExportedThroughThrottlingAndReadAnonymously(t *testing.T) {
 		}
 	}
 
-	requireNoError(t, bucket.Delete(t.Context(), sep54.ConfigPath))
+	require.NoError(t, bucket.Delete(t.Context(), sep54.ConfigPath))
 	t.Setenv("AWS_ACCESS_KEY_ID", "OTHERSERVICE")
 	arguments := []string{"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath, "--engine", "meta", "--meta-source"}
 	startCommand(t, append(append([]string{"check"}, arguments...), location)...).requireExit(t, exitFailure, "InvalidAccessKeyId", "anonymous=true")
@@ -69,7 +71,7 @@ func TestLakeIsExportedThroughThrottlingAndReadAnonymously(t *testing.T) {
 func TestLayoutOptionsOfALakeAreKeptInAConfiguration(t *testing.T) {
 	t.Parallel()
 	n, directory := buildRecordedNetwork(t, "standalone-protocol-22"), t.TempDir()
-	requireNoError(t, os.Remove(filepath.Join(n.lakeDirectory, sep54.ConfigPath)))
+	require.NoError(t, os.Remove(filepath.Join(n.lakeDirectory, sep54.ConfigPath)))
 	n.startSync(t, "--meta-source", n.lakeDirectory).requireExit(t, exitUsage, "#ledgers_per_batch=N")
 	n.startSync(t, "--meta-source", n.lakeDirectory+"#ledgers_per_batch=100000").requireExit(t, exitUsage, "expected 1 to 65536")
 	startCommand(t, "init", "--output", directory, "--mirror", n.archiveDirectory, "--trusted-hash", formatAnchor(recordedLastLedger, n.Ledgers[len(n.Ledgers)-1].Hash),
@@ -85,9 +87,9 @@ func TestLayoutOptionsOfALakeAreKeptInAConfiguration(t *testing.T) {
 func TestRestartedFollowerTakesStitchedMetaFromTheStores(t *testing.T) {
 	t.Parallel()
 	source, lakeDirectory, directory := generatortest.Generate(t, 255, 1), t.TempDir(), t.TempDir()
-	requireNoError(t, lake.Generate(t.Context(), source.Manifest, lakeDirectory, 64, nil))
+	require.NoError(t, lake.Generate(t.Context(), source.Manifest, lakeDirectory, 64, nil))
 	live, err := network.Open(t.Context(), network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: 64})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { live.Close() })
 	server := httptest.NewServer(live)
 	t.Cleanup(server.Close)
@@ -97,7 +99,7 @@ func TestRestartedFollowerTakesStitchedMetaFromTheStores(t *testing.T) {
 	for range 5 {
 		node.closeLedgers(t, 15)
 	}
-	requireNoError(t, node.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, node.Process.Signal(syscall.SIGTERM))
 	node.waitForExit()
 	// The segment starts at ledger 256, the lake ends at 255, and the network's window starts at 267.
 	node.runningNode = startNode(t, "", arguments...)
@@ -114,7 +116,7 @@ func TestShortSegmentIsExtendedAfterTheLakeHasDroppedItsLedgers(t *testing.T) {
 	}
 	syncTo(100)
 	for ledger := sep54.FirstLedger; ledger <= 100; ledger++ {
-		requireNoError(t, os.Remove(filepath.Join(n.lakeDirectory, lake.NewConfig("", 1).GetPath(ledger))))
+		require.NoError(t, os.Remove(filepath.Join(n.lakeDirectory, lake.NewConfig("", 1).GetPath(ledger))))
 	}
 	syncTo(recordedLastLedger)
 }

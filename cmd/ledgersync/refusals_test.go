@@ -14,6 +14,8 @@ import (
 	"testing"
 	"unicode/utf16"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
@@ -62,8 +64,8 @@ func TestUnusableValuesAreRefused(t *testing.T) {
 func TestRunningOutOfMemoryIsNotAUsageError(t *testing.T) {
 	const variable = "ALLOCATE_TOO_MUCH"
 	if os.Getenv(variable) != "" {
-		requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}))
-		requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_AS, &syscall.Rlimit{Cur: 1 << 36, Max: 1 << 36}))
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}))
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_AS, &syscall.Rlimit{Cur: 1 << 36, Max: 1 << 36}))
 		configureCrashExit()
 		runtime.KeepAlive(make([]byte, 1<<37))
 	}
@@ -88,14 +90,14 @@ func TestSyncEnforcesTheTokenOfTheStoreSection(t *testing.T) {
 		t.Fatalf("status without a token: expected 401, actual %d", code)
 	}
 	file, err := os.OpenFile(path, os.O_APPEND|os.O_WRONLY, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	fmt.Fprintf(file, "listen = %q\n", strings.TrimPrefix(url, "http://"))
-	requireNoError(t, file.Close())
+	require.NoError(t, file.Close())
 	startCommand(t, "status", "--config", path).requireExit(t, exitSuccess, "synced")
 
 	output := t.TempDir()
 	anchors, err := archive.LoadAnchors(source.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	startCommand(t, "export", "--config", path, "--output", output).requireExit(t, exitSuccess, "--trusted-hash 127:"+anchors[1].Hash.String())
 	startCommand(t, "check", "--mirror", output, "--trusted-hashes", filepath.Join(output, "trusted-hashes.json")).requireExit(t, exitSuccess)
 	startCommand(t, "verify", "--config", path, "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess, "up to ledger 127")
@@ -114,9 +116,9 @@ func TestSyncEnforcesTheTokenOfTheStoreSection(t *testing.T) {
 	startCommand(t, "audit", "--config", path).requireExit(t, exitSuccess)
 	for _, path := range listSegmentFiles(t, directory) {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content[len(content)/3]++
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	startCommand(t, "audit", "--config", path).requireExit(t, exitFailure, "ledgers 1..127")
 }
@@ -132,7 +134,7 @@ func TestStatusAsksTheCoordinatorsOfAConfiguration(t *testing.T) {
 }
 
 func listSegmentFiles(t *testing.T, directory string) (paths []string) {
-	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
 		if filepath.Ext(path) == segmentstore.FileSuffix {
 			paths = append(paths, path)
 		}

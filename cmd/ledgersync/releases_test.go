@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/migration/migrationtest"
 )
 
@@ -17,7 +19,7 @@ func requireFixtureNode(t *testing.T, arguments ...string) {
 	endpoint := running.waitForOutput(t, endpointMarker)
 	startCommand(t, "status", "--node", endpoint).requireExit(t, exitSuccess, migrationtest.ContentDigest)
 	startCommand(t, "verify", "--node", endpoint, trustedHash).requireExit(t, exitSuccess)
-	requireNoError(t, running.Process.Signal(os.Interrupt))
+	require.NoError(t, running.Process.Signal(os.Interrupt))
 	running.requireExit(t, exitSuccess)
 }
 

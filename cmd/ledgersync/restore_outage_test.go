@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/testutil"
@@ -44,10 +46,10 @@ func TestRestoreWaitsForTheSegmentSizeOfItsBackup(t *testing.T) {
 func generateAnchoredArchive(t *testing.T, ledger int) (archiveDirectory, anchor string) {
 	generated := generatortest.Generate(t, 63, 1)
 	pool, err := mirror.NewPool(mirror.Config{Mirrors: []protocol.MirrorConfig{{URL: generated.ArchiveDirectory}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer pool.Close()
 	ledgers, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: 63})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return generated.ArchiveDirectory, fmt.Sprintf("%d:%s", ledger, ledgers[ledger-1].Hash)
 }
 

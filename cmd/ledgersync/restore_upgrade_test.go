@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/archive"
@@ -26,7 +28,7 @@ func TestReplayFromBackupPassesProtocol24(t *testing.T) {
 
 	// Another segment size also causes replay. The digest then proves the meta that the headers do not.
 	header, err := node.client.GetHeader(t.Context(), 63)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	resized := t.TempDir()
 	startCommand(t, listSyncArguments(resized, []string{
 		"--mirror", filepath.Join(source, "archive"), "--meta-source", filepath.Join(source, "lake"),
@@ -39,7 +41,7 @@ func TestReplayFromBackupPassesProtocol24(t *testing.T) {
 func extractRepairChain(t *testing.T) string {
 	directory := t.TempDir()
 	const fixturePath = "../../testdata/bugs/fixtures/chains/contracts.tar.gz"
-	requireNoError(t, exec.CommandContext(t.Context(), "tar", "-xzf", fixturePath, "-C", directory).Run())
+	require.NoError(t, exec.CommandContext(t.Context(), "tar", "-xzf", fixturePath, "-C", directory).Run())
 	return filepath.Join(directory, "restore-1")
 }
 
@@ -47,11 +49,11 @@ func TestReplayFromBackupThatEndsInTheCheckpointOfProtocol24(t *testing.T) {
 	t.Parallel()
 	source := extractRepairChain(t)
 	compressed, err := os.ReadFile(filepath.Join(source, "archive", archive.GetCheckpointPath(archive.CategoryLedger, 447)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content := archive.NewDecompressor(bytes.NewReader(compressed))
 	defer content.Close()
 	headers, err := archive.ReadHeaders(content, 447, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, last := range []chain.Sequence{420, 429} {
 		backup, trustedHash := t.TempDir(), "--trusted-hash="+formatLedgerHash(last, headers[last-headers[0].Sequence].Hash)
 		node := startNode(t, "", "--mirror", filepath.Join(source, "archive"), "--meta-source", filepath.Join(source, "lake"), trustedHash)
@@ -70,11 +72,11 @@ func TestBackupReadsSmallBuckets(t *testing.T) {
 	startCommand(t, "backup", "--node", node.url, "--output", directory).requireExit(t, exitSuccess)
 	for _, location := range []string{directory, node.url} {
 		source, err := clonesource.Open(location)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := source.ReadFile(t.Context(), archive.File{Category: archive.CategoryHistory, Checkpoint: 319})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		state, err := archive.ParseState(content)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index, level := range state.Levels[:4] {
 			for _, hash := range []chain.Hash{level.Curr, level.Snap} {
 				content, err := source.ReadFile(t.Context(), archive.File{Category: archive.CategoryBucket, Checkpoint: 319, Bucket: hash})

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
@@ -63,7 +65,7 @@ func (r *syncRotation) restart(process *restartableProcess, isKilled bool) {
 	r.load.setTargets(r.token, r.listQueryURLs(process)...)
 	r.load.allowUnavailable(isKilled)
 	if r.mirrorLedger.Add(128); isKilled {
-		requireNoError(r.t, process.Process.Kill())
+		require.NoError(r.t, process.Process.Kill())
 		process.waitForExit()
 	} else {
 		process.terminate(r.t)
@@ -85,7 +87,7 @@ func TestEverySecretRotatesDuringASyncWithKills(t *testing.T) {
 	source, directory := generatortest.Generate(t, lastLedger, 1), t.TempDir()
 	r := &syncRotation{tlsConfig: &tls.Config{RootCAs: x509.NewCertPool()}, token: oldToken}
 	replaceFile := func(name, content string) {
-		requireNoError(t, os.Rename(writeTestFile(t, name, content), filepath.Join(directory, name)))
+		require.NoError(t, os.Rename(writeTestFile(t, name, content), filepath.Join(directory, name)))
 	}
 	oldCertificate, oldKey := createCertificate(t, r.tlsConfig.RootCAs, 2998)
 	newCertificate, newKey := createCertificate(t, r.tlsConfig.RootCAs, 2999)

@@ -20,6 +20,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/testutil"
 )
@@ -111,12 +113,12 @@ func (l *queryLoad) waitForRequests() {
 // createCertificate returns a self-signed certificate for loopback with its key, and adds it to roots.
 func createCertificate(t *testing.T, roots *x509.CertPool, expiryYear int) (certificatePEM, keyPEM string) {
 	publicKey, key, err := ed25519.GenerateKey(rand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	template := &x509.Certificate{NotAfter: time.Date(expiryYear, 1, 1, 0, 0, 0, 0, time.UTC), IPAddresses: []net.IP{{127, 0, 0, 1}}}
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER})
 	roots.AppendCertsFromPEM(certificate)
 	return string(certificate), string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}))
@@ -133,10 +135,10 @@ func TestTokensAndCertificateRotateUnderLoad(t *testing.T) {
 	mount := filepath.Join(t.TempDir(), "current")
 	replaceFiles := func(tokens, certificate, key string) {
 		target := filepath.Dir(writeTestFile(t, "tokens", tokens))
-		requireNoError(t, os.WriteFile(filepath.Join(target, "certificate"), []byte(certificate), 0o600))
-		requireNoError(t, os.WriteFile(filepath.Join(target, "key"), []byte(key), 0o600))
-		requireNoError(t, os.Symlink(target, mount+".new"))
-		requireNoError(t, os.Rename(mount+".new", mount))
+		require.NoError(t, os.WriteFile(filepath.Join(target, "certificate"), []byte(certificate), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(target, "key"), []byte(key), 0o600))
+		require.NoError(t, os.Symlink(target, mount+".new"))
+		require.NoError(t, os.Rename(mount+".new", mount))
 	}
 	replaceFiles(oldToken, oldCertificate, oldKey)
 	node := startSync(t, directory, source, "--stores", fmt.Sprint(storeCount),
@@ -175,14 +177,14 @@ func TestTokensAndCertificateRotateUnderLoad(t *testing.T) {
 		t.Errorf("the removed token: expected status 401, actual %d", code)
 	}
 	connection, err := tls.Dial("tcp", strings.TrimPrefix(url, "https://"), tlsConfig)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	if year := connection.ConnectionState().PeerCertificates[0].NotAfter.Year(); year != 2999 {
 		t.Errorf("expected the certificate that expires in 2999, actual %d", year)
 	}
 
 	// Only the signal reloads files that have not changed.
-	requireNoError(t, node.Process.Signal(syscall.SIGHUP))
+	require.NoError(t, node.Process.Signal(syscall.SIGHUP))
 	waitForLines(3, reloaded+"token_file")
 	waitForLines(2, reloaded+"tls_certificate")
 	load.stop()

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"ledgersync/internal/sim/generator/generatortest"
@@ -42,7 +43,7 @@ func TestOnlyWorkersGetBatchScheduling(t *testing.T) {
 	}
 	for processID, role := range roles {
 		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, thread := range threads {
 			threadID, _ := strconv.Atoi(thread.Name())
 			if actual, err := unix.SchedGetAttr(threadID, 0); err == nil && (actual.Policy == unix.SCHED_BATCH) != (role == "worker") {
@@ -50,6 +51,6 @@ func TestOnlyWorkersGetBatchScheduling(t *testing.T) {
 			}
 		}
 	}
-	requireNoError(t, running.Process.Signal(os.Interrupt))
+	require.NoError(t, running.Process.Signal(os.Interrupt))
 	running.requireExit(t, exitSuccess)
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/replication"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -128,7 +130,7 @@ func TestClusterSecretRotatesUnderLoad(t *testing.T) {
 
 	for _, path := range []string{oldSecret, oldWorkerSecret} {
 		credentials, err := transport.LoadCredentials(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		tlsConfig := credentials.NewTLSConfig()
 		tlsConfig.VerifyConnection = nil // so that only the server can end the handshake
 		for _, member := range slices.Concat(c.coordinators, c.stores) {
@@ -140,7 +142,7 @@ func TestClusterSecretRotatesUnderLoad(t *testing.T) {
 	// The workers, which still have both secrets, replay what only the emptied stores had.
 	for _, store := range c.stores[:2] {
 		store.terminate(t)
-		requireNoError(t, os.RemoveAll(store.arguments[slices.Index(store.arguments, "--data")+1]))
+		require.NoError(t, os.RemoveAll(store.arguments[slices.Index(store.arguments, "--data")+1]))
 	}
 	for _, store := range c.stores[:2] {
 		c.startProcess(store)
@@ -155,7 +157,7 @@ func TestWorkerSecretActsAsNoOtherRole(t *testing.T) {
 	workerPath, warning := filepath.Join(c.directory, config.WorkerSecretFileName), "could act as any role"
 	content := readTextFile(t, workerPath)
 	requirePrivateFiles(t, c.directory, []byte(content), 1)
-	requireNoError(t, os.Remove(workerPath))
+	require.NoError(t, os.Remove(workerPath))
 	startCommand(t, "secret", "derive", "--config", c.configPath).requireExit(t, exitSuccess)
 	if derived := readTextFile(t, workerPath); derived != content || strings.Contains(c.workers[0].output.String(), warning) {
 		t.Errorf("expected the file of init and no warning, actual %q and:\n%s", derived, c.workers[0].output.String())
@@ -172,7 +174,7 @@ func TestWorkerSecretActsAsNoOtherRole(t *testing.T) {
 
 	// The servers refuse a client that skips that check.
 	credentials, err := transport.LoadCredentials(workerPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireReply := func(member *restartableProcess, route, body, expected string) {
 		t.Helper()
 		method, path, _ := strings.Cut(route, " ")

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
@@ -25,7 +27,7 @@ var firstHeaderPath = archive.GetCheckpointPath(archive.CategoryLedger, 1)
 
 func copyArchive(t *testing.T, source *generatortest.Chain) string {
 	directory := t.TempDir()
-	requireNoError(t, os.CopyFS(directory, os.DirFS(source.ArchiveDirectory)))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(source.ArchiveDirectory)))
 	return directory
 }
 
@@ -37,7 +39,7 @@ func TestMissingFirstHeaderFileIsAHalt(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 1023, 1)
 	directory := copyArchive(t, source)
-	requireNoError(t, os.Remove(filepath.Join(directory, firstHeaderPath)))
+	require.NoError(t, os.Remove(filepath.Join(directory, firstHeaderPath)))
 	for _, trust := range []string{scenario.TrustOneHash, ""} {
 		startNewSync(t, append(listTrustArguments(t, source, trust), "--mirror", directory)...).requireExit(t, exitNoGoodCopy, firstHeaderPath)
 	}
@@ -56,12 +58,12 @@ func TestArchiveWithoutAPassphraseEndsTheStart(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 1023, 1)
 	directory, field := copyArchive(t, source), regexp.MustCompile(`"networkPassphrase":\s*"[^"]*",`)
-	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".json" {
 			return err
 		}
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return os.WriteFile(path, field.ReplaceAll(content, nil), 0o644)
 	}))
 	startNewSync(t, "--mirror", directory, "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitFailure, "set --network-passphrase")
@@ -76,8 +78,8 @@ func TestMirrorOfAnotherNetworkDoesNotBlockOneTrustedHash(t *testing.T) {
 	// The second mirror holds the trusted hash too, so only the header chain decides.
 	mixed := copyArchive(t, source)
 	content, err := os.ReadFile(filepath.Join(other.ArchiveDirectory, firstHeaderPath))
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(mixed, firstHeaderPath), content, 0o644))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(mixed, firstHeaderPath), content, 0o644))
 	for _, wrong := range []string{other.ArchiveDirectory, mixed} {
 		arguments := append(listTrustArguments(t, source, scenario.TrustOneHash), "--mirror", wrong, "--mirror", source.ArchiveDirectory)
 		startNewSync(t, arguments...).requireExit(t, exitSuccess, source.Manifest.TipStateHash.String())
@@ -89,20 +91,20 @@ func TestCheckpointIntervalOf8IsNamed(t *testing.T) {
 	source := generatortest.Generate(t, 63, 1)
 	directory := copyArchive(t, source)
 	file, err := os.Open(filepath.Join(directory, firstHeaderPath))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	content, err := gzip.NewReader(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for records, index := archive.NewRecordReader(content, archive.MaxHeaderRecordBytes), 0; index < 55; index++ {
 		_, err := records.AppendNext(nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	var shortened bytes.Buffer
 	writer := gzip.NewWriter(&shortened)
 	_, err = io.Copy(writer, content)
-	requireNoError(t, err)
-	requireNoError(t, writer.Close())
-	requireNoError(t, os.WriteFile(file.Name(), shortened.Bytes(), 0o644))
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	require.NoError(t, os.WriteFile(file.Name(), shortened.Bytes(), 0o644))
 	startNewSync(t, "--mirror", directory, "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitFailure, "checkpoints of 8 ledgers")
 }
 

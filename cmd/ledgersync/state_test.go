@@ -13,6 +13,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator/generatortest"
 )
@@ -77,7 +78,7 @@ func findOperation(t *testing.T, url, operationType string, matches func(map[str
 			}
 		}
 		ledger = strconv.Itoa(sequence)
-		requireNoError(t, json.Unmarshal(downloadBody(t, url+"/v1/ledgers/"+ledger+"/transactions", http.StatusOK), &page))
+		require.NoError(t, json.Unmarshal(downloadBody(t, url+"/v1/ledgers/"+ledger+"/transactions", http.StatusOK), &page))
 		for _, transaction := range page.Transactions {
 			for _, operation := range transaction.Operations {
 				if transaction.Successful && operation["type"] == operationType && matches(operation) {
@@ -112,7 +113,7 @@ func TestPastStateCommands(t *testing.T) {
 		reportRow{"account": seller, "price": offer["price"].(string)})
 	requireFields(t, findRow(t, node.readRows("state", "signers", seller), "key", seller), reportRow{"account": seller, "weight": "1"})
 	key, err := xdr.MarshalBase64(xdr.LedgerKey{Account: &xdr.LedgerKeyAccount{AccountId: xdr.MustAddress(seller)}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	findRow(t, node.readRows("state", "entries", key), "data", `{"account":{"account_id":"`+seller)
 	requireFields(t, node.readRows("state", "entries", key, "--ledger", "1")[0], reportRow{"exists": "false", "data": ""})
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/keypair"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/mirrorserver"
@@ -58,10 +59,10 @@ func TestStatusPageShowsARealNodeBehindItsToken(t *testing.T) {
 	page.Submit("#lookup-input", "1024")
 	page.WaitForText("#lookup .failure", "1024")
 	client, err := nodeclient.New(url, token)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer client.Close()
 	status, err := client.GetStatus(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	page.Submit("#lookup-input", keypair.Root(status.Identity.Passphrase).Address())
 	page.WaitForText("#lookup", "Balances after ledger 1023", "XLM", "payment", "Next page")
 	page.Submit("#at-form input", "500")
@@ -85,7 +86,7 @@ func TestStatusPageAlertsOnFailingMirrorsWorkersAndCoordinators(t *testing.T) {
 	handler, err := mirrorserver.New(mirrorserver.Options{
 		Directories: []string{source.ArchiveDirectory}, Mirror: scenario.Mirror{Faults: map[scenario.FaultKind]float64{scenario.FaultReset: 1}},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	resetting := httptest.NewServer(handler)
 	t.Cleanup(resetting.Close)
 	t.Cleanup(handler.Close)

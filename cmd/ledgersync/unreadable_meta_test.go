@@ -16,6 +16,7 @@ import (
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/lake/laketest"
@@ -78,7 +79,7 @@ func (n *recordedNetwork) runWithEverySource(t *testing.T, records [][]byte, che
 // addDiagnosticEvent returns meta, which has transactions, with an event that brings it to sizeBytes.
 func addDiagnosticEvent(t *testing.T, meta []byte, sizeBytes int) []byte {
 	var decoded xdr.LedgerCloseMeta
-	requireNoError(t, decoded.UnmarshalBinary(meta))
+	require.NoError(t, decoded.UnmarshalBinary(meta))
 	transaction, data := decoded.V2.TxProcessing[0].TxApplyProcessing.V4, xdr.ScBytes{}
 	body := xdr.ContractEventBody{V0: &xdr.ContractEventV0{Data: xdr.ScVal{Type: xdr.ScValTypeScvBytes, Bytes: &data}}}
 	transaction.DiagnosticEvents = append(transaction.DiagnosticEvents, xdr.DiagnosticEvent{Event: xdr.ContractEvent{Body: body}})
@@ -122,16 +123,16 @@ func TestNewerMetaFromEverySourceAsksForAnUpgrade(t *testing.T) {
 	records := slices.Clone(n.RecordedMeta)
 	for index := firstNewer - 2; index < len(records); index++ {
 		header, err := archive.ParseHeader(n.Ledgers[index].Header)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		prefix := append(binary.BigEndian.AppendUint32(nil, 99), n.Ledgers[index-1].Hash[:]...)
 		n.Ledgers[index], err = archive.NewLedger(archive.EncodeHeaderRecord(append(prefix, header.XDR[len(prefix):]...)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkpoint.Ledgers[(index+2)%chain.CheckpointLedgers] = n.Ledgers[index]
 		records[index] = append([]byte{0, 0, 0, 3}, bytes.Repeat([]byte("new form"), 100)...)
 	}
 	_, err := generator.WriteCheckpoint(n.archiveDirectory, checkpoint)
-	requireNoError(t, err)
-	requireNoError(t, generator.WriteRootState(n.archiveDirectory, checkpoint.Snapshot.State))
+	require.NoError(t, err)
+	require.NoError(t, generator.WriteRootState(n.archiveDirectory, checkpoint.Snapshot.State))
 	n.runWithEverySource(t, records, func(t *testing.T, arguments ...string) {
 		process := startSyncFromMirror(t, n.archiveDirectory, append(arguments, "--exit-when-synced")...)
 		requireRefusalWithoutBlame(t, process, firstNewer, fmt.Sprintf("read ledger %d", firstNewer))

@@ -7,13 +7,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/wire/transport"
 )
 
 func TestRemovedSettingsNameTheUpgradeStep(t *testing.T) {
 	secretPath := filepath.Join(t.TempDir(), "secret")
-	requireNoError(t, transport.CreateSecretFile(secretPath))
+	require.NoError(t, transport.CreateSecretFile(secretPath))
 	role := " --data " + filepath.Join(t.TempDir(), "absent") + " --coordinator-addresses 127.0.0.1:1 --secret-file " + secretPath
 	requireRefusal := func(arguments, expected string) {
 		var stdout, stderr strings.Builder
@@ -45,10 +47,10 @@ func TestUpgradeOpensAClusterThatWasConfiguredByCount(t *testing.T) {
 	for _, stored := range storedNodes[:2] {
 		directory, syncArguments := extractStoredNode(t, stored.file, stored.trustedHash)
 		c := newMemberCluster(t, generatortest.Generate(t, 63, 1), 1)
-		requireNoError(t, os.CopyFS(c.directory, os.DirFS(directory)))
+		require.NoError(t, os.CopyFS(c.directory, os.DirFS(directory)))
 		earlier := fmt.Sprintf("coordinator_addresses = [%q]\nsecret_file = 'secret'\nmirror = [%q]\ntrusted_hash = [%q]\nstores = 1\n"+
 			"[coordinator]\npeer_listen = ':1'\n", c.addresses[0], syncArguments[4], stored.trustedHash)
-		requireNoError(t, os.WriteFile(c.configPath, []byte(earlier), 0o600))
+		require.NoError(t, os.WriteFile(c.configPath, []byte(earlier), 0o600))
 		startCommand(t, c.listArguments("coordinator-0")...).requireExit(t, exitUsage, "ledgersync upgrade")
 
 		c.administer("upgrade", "--data", t.TempDir()).requireExit(t, exitUsage, "no record")

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/replication"
 	"ledgersync/internal/stellar/chain"
@@ -18,7 +20,7 @@ func importTestCatalog(t *testing.T, catalog *legacyCatalog) replication.Content
 	d.record.Epoch = 1
 	d.record.Watermark.Ledger = 127
 	d.record.Settings.NetworkURLs = []string{"https://rpc.example"}
-	requireNoError(t, d.importCatalog())
+	require.NoError(t, d.importCatalog())
 	return replication.Open(replication.Options{FS: d.fileSystem, Directory: d.path, NodeID: "node", IsCoordinator: true}).GetContents()
 }
 

@@ -16,18 +16,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/migration/migrationtest"
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/replication"
-	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/wire/protocol"
 )
-
-var requireNoError = segmenttest.RequireNoError
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -47,7 +46,7 @@ func runForEachRelease(t *testing.T, test func(t *testing.T, release migrationte
 // listMemberDirectories returns the coordinator's directory, and then those of the stores.
 func listMemberDirectories(t *testing.T, directory string) []string {
 	stores, err := filepath.Glob(filepath.Join(directory, "store-*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return append([]string{filepath.Join(directory, "coordinator-0")}, stores...)
 }
 
@@ -67,7 +66,7 @@ func openSnapshot(fileSystem vfs.FS, path, nodeID string) (nodestate.Snapshot, e
 // readFiles returns the content of each file below directory, except for etcd's.
 func readFiles(t *testing.T, directory string) map[string]string {
 	files := map[string]string{}
-	requireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || strings.Contains(path, "/etcd/") {
 			return err
 		}
@@ -85,15 +84,15 @@ func copyToMemory(t *testing.T, path string) *memfs.FS {
 		files[filepath.Join(path, catalogDirectory, catalogFileName)] = ""
 	}
 	for path, content := range files {
-		requireNoError(t, fileSystem.MkdirAll(filepath.Dir(path)))
-		requireNoError(t, vfs.WriteFile(fileSystem, path, []byte(content)))
+		require.NoError(t, fileSystem.MkdirAll(filepath.Dir(path)))
+		require.NoError(t, vfs.WriteFile(fileSystem, path, []byte(content)))
 	}
 	return fileSystem
 }
 
 func inspectNode(t *testing.T, paths ...string) Node {
 	node, err := InspectNode(vfs.OS{}, paths)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return node
 }
 
@@ -137,7 +136,7 @@ func TestNodeOfEachReleaseKeepsItsState(t *testing.T) {
 		}
 		checkRecord(t, release, &node.Record)
 		for _, path := range paths {
-			requireNoError(t, AdoptDirectory(vfs.OS{}, path, node.NodeID, node.StoreNames))
+			require.NoError(t, AdoptDirectory(vfs.OS{}, path, node.NodeID, node.StoreNames))
 			snapshot, err := openSnapshot(vfs.OS{}, path, node.NodeID)
 			if err != nil || snapshot.Consensus.Record.InstanceID != node.NodeID {
 				t.Fatalf("%s: expected the instance ID %s, actual %+v, error %v", path, node.NodeID, snapshot, err)
@@ -167,7 +166,7 @@ func TestUnstitchedSegmentsOfEachReleaseCountAsReceived(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, _ migrationtest.Release, directory string) {
 		path := filepath.Join(directory, "cluster", "store-0")
 		node := inspectNode(t, path)
-		requireNoError(t, AdoptDirectory(vfs.OS{}, path, node.NodeID, node.StoreNames))
+		require.NoError(t, AdoptDirectory(vfs.OS{}, path, node.NodeID, node.StoreNames))
 		_, ids, err := statefile.OpenSegmentIDLog(vfs.OS{}, path, statefile.ReceivedFileName, node.NodeID)
 		if err != nil || len(ids) != 2 || node.Record.Watermark.Ledger != 127 {
 			t.Fatalf("expected 2 received segments at ledger 127, actual %v at %d, error %v", ids, node.Record.Watermark.Ledger, err)
@@ -218,7 +217,7 @@ func TestMigrationSurvivesPowerLossAtEveryWrite(t *testing.T) {
 				return []any{snapshot, receivedIDs, replica.GetContents()}, err
 			}
 			expected, err := migrate(copyToMemory(t, path))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for writeCount, isComplete := 0, false; !isComplete; writeCount++ {
 				fileSystem := copyToMemory(t, path)
 				fileSystem.CutPowerAfter(writeCount)
@@ -248,15 +247,15 @@ func TestUnwritableStoreWithANodeIDOpensAndIsMigratedLater(t *testing.T) {
 			}
 			return nil
 		})
-		requireNoError(t, AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames))
+		require.NoError(t, AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames))
 		directory, lock, err := OpenDirectory(fileSystem, path, getOwner(node.NodeID, path))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected := directory.GetSnapshot()
 		if err := directory.SaveCommitted(0); !errors.Is(err, cause) || expected.Committed != migrationtest.LastLedger {
 			t.Fatalf("expected %v and the last ledger, actual %v and %+v", cause, err, expected)
 		}
 		fileSystem.SetFault(nil)
-		requireNoError(t, errors.Join(directory.SaveCommitted(0), lock.Close()))
+		require.NoError(t, errors.Join(directory.SaveCommitted(0), lock.Close()))
 		if actual, _, err := nodestate.Read(fileSystem, path); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("after %v: expected %+v, actual %+v, error %v", cause, expected, actual, err)
 		}
@@ -282,7 +281,7 @@ func TestStoreIsMigratedOnAFullDisk(t *testing.T) {
 				}
 				fileSystem.SetFault(nil)
 			}
-			requireNoError(t, AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames))
+			require.NoError(t, AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames))
 			snapshot, err := openSnapshot(fileSystem, path, node.NodeID)
 			if err != nil || snapshot.Consensus.Record.Watermark != node.Record.Watermark {
 				t.Fatalf("expected the watermark %+v, actual %+v, error %v", node.Record.Watermark, snapshot, err)
@@ -309,10 +308,10 @@ func TestOnlyStoreOfAnotherNodeIsNotMergedWithACatalog(t *testing.T) {
 func requireNoMixedFormats(t *testing.T, fileSystem vfs.FS, path string) {
 	t.Helper()
 	legacy, err := readLegacyDirectory(fileSystem, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if legacy == nil {
 		_, err := nodestate.ReadIdentity(fileSystem, path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -323,18 +322,18 @@ func TestNoFlippedBitOfAnEarlierIdentityIsMigrated(t *testing.T) {
 	node, fileSystem := inspectNode(t, path), copyToMemory(t, path)
 	identityPath := filepath.Join(path, nodestate.IdentityFileName)
 	intact, err := vfs.ReadFile(fileSystem, identityPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for bit := range 8 * len(intact) {
 		flipped := slices.Clone(intact)
 		flipped[bit/8] ^= 1 << (bit % 8)
-		requireNoError(t, vfs.WriteFile(fileSystem, identityPath, flipped))
+		require.NoError(t, vfs.WriteFile(fileSystem, identityPath, flipped))
 		legacy, err := readLegacyDirectory(fileSystem, path)
 		if err == nil && *legacy.chain != node.Record.Identity || err != nil && !strings.Contains(err.Error(), identityPath) {
 			t.Fatalf("bit %d: expected the intact identity or an error that names the file, actual %+v, error %v", bit, legacy, err)
 		}
 	}
 	// The remedy of the message.
-	requireNoError(t, fileSystem.Remove(identityPath))
+	require.NoError(t, fileSystem.Remove(identityPath))
 	snapshot, err := openSnapshot(fileSystem, path, node.NodeID)
 	if err != nil || snapshot.Chain != nil || snapshot.Consensus.Record.Watermark != node.Record.Watermark {
 		t.Fatalf("without the file: expected the watermark and no identity, actual %+v, error %v", snapshot, err)
@@ -346,14 +345,14 @@ func TestDamagedCatalogCountsAsEmpty(t *testing.T) {
 	path := filepath.Join(migrationtest.Releases[3].Extract(t), "node", "coordinator-0")
 	expected, databasePath := inspectNode(t, path), filepath.Join(path, catalogDirectory, catalogFileName)
 	intact, err := os.ReadFile(databasePath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	const pageBytes = 4096
 	intact = intact[:64*pageBytes] // The rest is preallocated.
 	emptyCount := 0
 	for offset := 0; offset < len(intact)/4; offset += 61 {
 		damaged := slices.Clone(intact)
 		damaged[offset] ^= 0x10
-		requireNoError(t, os.WriteFile(databasePath, damaged, 0o600))
+		require.NoError(t, os.WriteFile(databasePath, damaged, 0o600))
 		// A damaged meta page selects the previous transaction, and a damaged key may hide an entry.
 		actual := inspectNode(t, path)
 		if actual.NodeID == "" {

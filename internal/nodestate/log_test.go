@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
 )
@@ -16,13 +18,13 @@ var testItems = []string{"a", "bb", "ccc", "dddd"}
 func readLog(t *testing.T, fileSystem vfs.FS, nodeID string) ([]string, error) {
 	log, openError := OpenLog[string](fileSystem, "/", "log", nodeID)
 	items, err := log.Read(0, 100)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return items, openError
 }
 
 func writeLog(t *testing.T, fileSystem vfs.FS) *Log[string] {
 	log, err := OpenLog[string](fileSystem, "/", "log", "node")
-	requireNoError(t, errors.Join(err, log.Append(0, testItems[:1]), log.Append(1, testItems[1:]), log.Sync()))
+	require.NoError(t, errors.Join(err, log.Append(0, testItems[:1]), log.Append(1, testItems[1:]), log.Sync()))
 	return log
 }
 
@@ -51,7 +53,7 @@ func TestLogEndsAtDamageThatALaterReadFinds(t *testing.T) {
 		if actual, err := log.Read(1, 100); !errors.Is(err, ErrDamaged) || !slices.Equal(actual, testItems[1:2]) || log.GetCount() != 2 {
 			t.Fatalf("expected ErrDamaged after one item, actual %q, count %d, error %v", actual, log.GetCount(), err)
 		}
-		requireNoError(t, log.Append(2, testItems[2:]))
+		require.NoError(t, log.Append(2, testItems[2:]))
 	})
 }
 
@@ -62,7 +64,7 @@ func TestReplacedItemsOfALogDoNotReturn(t *testing.T) {
 		if log.Append(5, replacement) == nil {
 			t.Fatal("a gap was accepted")
 		}
-		requireNoError(t, log.Append(1, replacement))
+		require.NoError(t, log.Append(1, replacement))
 		expected := slices.Concat(testItems[:1], replacement)
 		if actual, err := readLog(t, fileSystem, "node"); err != nil || !slices.Equal(actual, expected) {
 			t.Fatalf("expected %q, actual %q, error %v", expected, actual, err)
@@ -75,7 +77,7 @@ func TestLogKeepsSyncedItemsAfterAPowerLoss(t *testing.T) {
 		for seed := range uint64(10) {
 			fileSystem := memfs.New()
 			log, err := OpenLog[string](fileSystem, "/", "log", "node")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			fileSystem.CutPowerAfter(writeCount)
 			count := 0
 			for count < len(testItems) && errors.Join(log.Append(count, testItems[count:count+1]), log.Sync()) == nil {

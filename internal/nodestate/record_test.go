@@ -9,17 +9,16 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/wire/protocol"
 )
 
 var (
-	requireNoError = segmenttest.RequireNoError
-
 	testOwner = Owner{NodeID: "node", Role: consensus.RoleStore}
 	testChain = protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: "replay", Passphrase: "Test", SegmentSize: 256}
 )
@@ -31,10 +30,10 @@ func newState(ledger chain.Sequence) consensus.State {
 // writeDirectory returns a directory that has saved the watermarks from 1 to last.
 func writeDirectory(t *testing.T, fileSystem vfs.FS, last chain.Sequence) *Directory {
 	directory, err := Open(fileSystem, "/", testOwner)
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(directory.SaveChain(testChain), directory.SaveCommitted(1)))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(directory.SaveChain(testChain), directory.SaveCommitted(1)))
 	for ledger := range last {
-		requireNoError(t, directory.SaveState(newState(ledger+1)))
+		require.NoError(t, directory.SaveState(newState(ledger+1)))
 	}
 	return directory
 }
@@ -49,12 +48,12 @@ func requireSnapshot(t *testing.T, fileSystem vfs.FS, expected Snapshot, expecte
 // flipEachBit calls check once for each bit of the bytes from start to end of a file, while that bit is flipped.
 func flipEachBit(t *testing.T, fileSystem vfs.FS, path string, start, end int, check func(offset int)) {
 	intact, err := vfs.ReadFile(fileSystem, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	writeByte := func(offset int, value byte) {
 		file, err := fileSystem.OpenReadWrite(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = file.WriteAt([]byte{value}, int64(offset))
-		requireNoError(t, errors.Join(err, file.Close()))
+		require.NoError(t, errors.Join(err, file.Close()))
 	}
 	for offset := start; offset < min(end, len(intact)); offset++ {
 		for bit := range 8 {
@@ -71,7 +70,7 @@ func TestRecordSurvivesPowerLossAtEveryWrite(t *testing.T) {
 			fileSystem := memfs.New()
 			fileSystem.CutPowerAfter(writeCount)
 			directory, err := Open(fileSystem, "/", testOwner)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			var confirmed chain.Sequence
 			for directory.SaveState(newState(confirmed+1)) == nil {
 				confirmed++
@@ -90,7 +89,7 @@ func TestRecordSurvivesEachFlippedBitAndDeletion(t *testing.T) {
 	fileSystem := memfs.New()
 	directory := writeDirectory(t, fileSystem, 3)
 	slot, err := encodeSlot(directory.GetSnapshot())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	newestSlot := int(directory.GetSnapshot().WriteCount % 2)
 	for index := range slotCount {
 		byteCount := slotHeaderBytes + 1
@@ -101,13 +100,13 @@ func TestRecordSurvivesEachFlippedBitAndDeletion(t *testing.T) {
 			requireSnapshot(t, fileSystem, directory.GetSnapshot(), 0)
 		})
 	}
-	requireNoError(t, errors.Join(fileSystem.Remove("/record"), directory.SaveState(newState(4))))
+	require.NoError(t, errors.Join(fileSystem.Remove("/record"), directory.SaveState(newState(4))))
 	requireSnapshot(t, fileSystem, directory.GetSnapshot(), 0)
 
-	requireNoError(t, vfs.WriteFile(fileSystem, "/record", make([]byte, slotCount*slotBytes)))
+	require.NoError(t, vfs.WriteFile(fileSystem, "/record", make([]byte, slotCount*slotBytes)))
 	requireSnapshot(t, fileSystem, Snapshot{Owner: testOwner, Chain: &testChain}, 1)
 	directory, err = Open(fileSystem, "/", testOwner)
-	requireNoError(t, errors.Join(err, directory.SaveState(newState(5))))
+	require.NoError(t, errors.Join(err, directory.SaveState(newState(5))))
 	requireSnapshot(t, fileSystem, directory.GetSnapshot(), 0)
 }
 
@@ -120,10 +119,10 @@ func TestEachFlippedBitOfTheIdentityIsRepairedOrRefused(t *testing.T) {
 		if err != nil || len(directory.ListDamage()) != 1 || directory.IsNew() {
 			t.Fatalf("offset %d: expected one damaged file, actual %+v, error %v", offset, directory, err)
 		}
-		requireNoError(t, directory.SaveCommitted(0))
+		require.NoError(t, directory.SaveCommitted(0))
 		requireSnapshot(t, fileSystem, expected, 0)
 	})
-	requireNoError(t, fileSystem.Remove("/record"))
+	require.NoError(t, fileSystem.Remove("/record"))
 	flipEachBit(t, fileSystem, "/identity.json", 0, slotBytes, func(offset int) {
 		if _, err := Open(fileSystem, "/", testOwner); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "delete that file") {
 			t.Fatalf("offset %d without a record: expected a refusal with the remedy, actual %v", offset, err)
@@ -169,13 +168,13 @@ func TestRecordOpensWithAnUnreadableSlot(t *testing.T) {
 		if err != nil || directory.GetSnapshot().Consensus.Record.Watermark.Ledger != 3 {
 			t.Fatalf("unreadable slots %v: expected watermark 3, actual %+v, error %v", badSlots, directory, err)
 		}
-		requireNoError(t, directory.SaveState(newState(4))) // It replaces the file.
+		require.NoError(t, directory.SaveState(newState(4))) // It replaces the file.
 	}
 }
 
 func FuzzDecodeSlot(f *testing.F) {
 	slot, err := encodeSlot(Snapshot{WriteCount: 1, Consensus: newState(1)})
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(slot)
 	f.Fuzz(func(t *testing.T, slot []byte) {
 		if len(decodeSlot(slot)) > 0 {
@@ -235,6 +234,6 @@ func TestRecordIsDurableAfterAFailedSyncAndARestart(t *testing.T) {
 	}
 	cache.syncError = nil
 	directory, err := Open(cache, "/", testOwner)
-	requireNoError(t, errors.Join(err, directory.SaveState(directory.GetSnapshot().Consensus)))
+	require.NoError(t, errors.Join(err, directory.SaveState(directory.GetSnapshot().Consensus)))
 	requireSnapshot(t, cache.disk, directory.GetSnapshot(), 0)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/amount"
 	"github.com/stellar/go-stellar-sdk/ingest"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/archive"
@@ -91,7 +92,7 @@ func (n *testNode) requireAccount(state ledgerState, address string, sequence ch
 	for _, other := range state {
 		if other != nil && other.Data.TrustLine != nil && other.Data.TrustLine.AccountId.Equals(accountID) {
 			var assetType, code string
-			requireNoError(n.t, other.Data.TrustLine.Asset.Extract(&assetType, &code, nil))
+			require.NoError(n.t, other.Data.TrustLine.Asset.Extract(&assetType, &code, nil))
 			expected[balanceReply{code, amount.String(other.Data.TrustLine.Balance), encodeBase64(n.t, other)}] = true
 		}
 	}
@@ -139,13 +140,13 @@ func TestPastAccountsMatchBuckets(t *testing.T) {
 	runOnEveryNode(t, func(t *testing.T, node *testNode) {
 		files := node.WriteArchive(t)
 		state, err := archive.ParseState(node.Snapshots[127].State)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		list, err := bucketlist.RestoreState(t.Context(), nil, state, archiveFiles(files))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer list.Close()
 		for address := range node.groupByParticipant(t) {
 			expected, exists, err := list.Get(nil, encodeAccountKey(t, address))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			var actual struct {
 				Entry []byte `json:"entry_xdr"`
 			}

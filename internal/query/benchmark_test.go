@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -44,7 +45,7 @@ func BenchmarkAudit(b *testing.B) {
 		b.Skip("set LEDGERSYNC_BENCHMARK_NODE to a synced node and LEDGERSYNC_BENCHMARK_ARCHIVE to its mirror's directory")
 	}
 	status, err := a.GetStatus(b.Context())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	a.watermark = (status.Watermark + 1).Checkpoint() - chain.CheckpointLedgers
 	counts, memoCounts := map[string]int{}, map[string]int{}
 	for range 300 {
@@ -55,7 +56,7 @@ func BenchmarkAudit(b *testing.B) {
 				Operations []struct{ To string }
 			}
 		}
-		requireNoError(b, a.GetJSON(b.Context(), fmt.Sprintf("/v1/ledgers/%d/transactions?limit=200", a.watermark-rand.N(a.watermark/4)), &page))
+		require.NoError(b, a.GetJSON(b.Context(), fmt.Sprintf("/v1/ledgers/%d/transactions?limit=200", a.watermark-rand.N(a.watermark/4)), &page))
 		for _, transaction := range page.Transactions {
 			a.named = append(a.named, transaction.Source)
 			if len(transaction.Operations) > 0 && transaction.Operations[0].To != "" {
@@ -82,18 +83,18 @@ func BenchmarkAudit(b *testing.B) {
 // visitBalances visits the balance of each account and trust line in the buckets of a checkpoint, newest version first.
 func (a *auditBenchmark) visitBalances(b *testing.B, checkpoint chain.Sequence, visit func(account [32]byte, key string, stroops int64, isLive bool)) {
 	content, err := os.ReadFile(filepath.Join(a.archiveDirectory, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	var state struct {
 		CurrentBuckets []struct{ Curr, Snap chain.Hash }
 	}
-	requireNoError(b, json.Unmarshal(content, &state))
+	require.NoError(b, json.Unmarshal(content, &state))
 	for _, level := range state.CurrentBuckets {
 		for _, hash := range slices.DeleteFunc([]chain.Hash{level.Curr, level.Snap}, chain.Hash.IsZero) {
 			file, err := os.Open(filepath.Join(a.archiveDirectory, archive.GetBucketPath(hash)))
-			requireNoError(b, err)
+			require.NoError(b, err)
 			records := archive.NewRecordReader(bufio.NewReader(archive.NewDecompressor(file)), archive.MaxRecordBytes)
 			for record, err := records.AppendNext(nil); !errors.Is(err, io.EOF); record, err = records.AppendNext(record[:0]) {
-				requireNoError(b, err)
+				require.NoError(b, err)
 				switch entry := xdr.BucketEntryView(record); entry.MustType() {
 				case xdr.BucketEntryTypeMetaentry:
 				case xdr.BucketEntryTypeDeadentry:
@@ -108,7 +109,7 @@ func (a *auditBenchmark) visitBalances(b *testing.B, checkpoint chain.Sequence, 
 					}
 				}
 			}
-			requireNoError(b, file.Close())
+			require.NoError(b, file.Close())
 		}
 	}
 }
@@ -130,7 +131,7 @@ func (a *auditBenchmark) readExpectedBalances(b *testing.B, checkpoint chain.Seq
 
 // visitStatement passes each CSV record of a statement to visit, with the indexes of the columns.
 func (a *auditBenchmark) visitStatement(b *testing.B, path string, visit func(record []string, columns map[string]int)) {
-	requireNoError(b, a.Get(b.Context(), path, func(body io.Reader) error {
+	require.NoError(b, a.Get(b.Context(), path, func(body io.Reader) error {
 		records, columns := csv.NewReader(bufio.NewReaderSize(body, 1<<20)), map[string]int{}
 		header, err := records.Read()
 		for index, name := range header {
@@ -203,7 +204,7 @@ func (a *auditBenchmark) measureMemoPages(b *testing.B, account string) {
 	for b.Loop() {
 		var page struct{ Movements []movement }
 		memo, start := memos[rand.N(len(memos))], time.Now()
-		requireNoError(b, a.GetJSON(b.Context(), path+"&memo="+url.QueryEscape(memo), &page))
+		require.NoError(b, a.GetJSON(b.Context(), path+"&memo="+url.QueryEscape(memo), &page))
 		if latencies = append(latencies, time.Since(start)); !reflect.DeepEqual(page.Movements, expected[memo]) {
 			b.Fatalf("memo %q: expected %d movements, actual %d, or they differ", memo, len(expected[memo]), len(page.Movements))
 		}
@@ -236,7 +237,7 @@ func (a *auditBenchmark) measureBalances(b *testing.B) {
 		var reply balancesReply
 		b.StartTimer()
 		start := time.Now()
-		requireNoError(b, a.PostJSON(b.Context(), "/v1/balances", map[string]any{"accounts": accounts, "ledger": checkpoint}, &reply))
+		require.NoError(b, a.PostJSON(b.Context(), "/v1/balances", map[string]any{"accounts": accounts, "ledger": checkpoint}, &reply))
 		latencies = append(latencies, time.Since(start))
 		for index, address := range accounts {
 			var actual []int64

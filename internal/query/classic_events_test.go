@@ -9,6 +9,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/ingest/ledgerbackend"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/chain"
@@ -40,25 +41,25 @@ func checkEventsOfLedgers(t *testing.T, node *testNode, ledgers chain.Range) {
 	defer backend.Close()
 	client := rpcclient.NewClient(url, node.client)
 	defer client.Close()
-	requireNoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(uint32(ledgers.First), uint32(ledgers.Last))))
+	require.NoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(uint32(ledgers.First), uint32(ledgers.Last))))
 	expected, actual := map[string]int{}, map[string]int{}
 	var meta xdr.LedgerCloseMeta
 	for sequence := uint32(ledgers.First); sequence <= uint32(ledgers.Last); sequence++ {
 		page, err := client.GetEvents(t.Context(), rpc.GetEventsRequest{
 			StartLedger: sequence, EndLedger: sequence + 1, Pagination: &rpc.PaginationOptions{Limit: 10_000},
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, event := range page.Events {
 			expected[event.TransactionHash+event.ValueXDR]++
 		}
 		meta, err = backend.GetLedger(t.Context(), sequence)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		countEvents(t, meta, actual)
 	}
 	requireEqual(t, true, len(expected) > 100)
 	requireEqual(t, expected, actual)
 	latest, err := client.GetLatestLedger(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, encodeBase64(t, meta), latest.LedgerMetadata)
 }
 

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -71,7 +73,7 @@ func getClusterURL(t *testing.T, source *testChain, watermark chain.Sequence, sh
 	if clusters.directory == "" {
 		var err error
 		clusters.directory, err = os.MkdirTemp("", "ledgersync-query-test-")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		clusters.binary = filepath.Join(clusters.directory, "ledgersync")
 		if output, err := exec.Command("go", "build", "-o", clusters.binary, "ledgersync/cmd/ledgersync").CombinedOutput(); err != nil {
 			t.Fatalf("build ledgersync: %v\n%s", err, output)
@@ -79,16 +81,16 @@ func getClusterURL(t *testing.T, source *testChain, watermark chain.Sequence, sh
 	}
 	mirror := filepath.Join(clusters.directory, name, "archive")
 	for path, content := range source.WriteArchive(t) {
-		requireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(mirror, path)), 0o755))
-		requireNoError(t, os.WriteFile(filepath.Join(mirror, path), content, 0o644))
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(mirror, path)), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(mirror, path), content, 0o644))
 	}
 	command := exec.Command(clusters.binary, "sync", "--data", filepath.Join(clusters.directory, name, "node"), "--mirror", mirror,
 		"--trusted-hash", fmt.Sprint(watermark, ":", source.GetLedger(watermark).Hash), "--listen", "127.0.0.1:0", "--workers", "2",
 		"--segment-ledgers", fmt.Sprint(segmentSize), "--stores", fmt.Sprint(shape.storeCount), "--replicas", fmt.Sprint(shape.replicaCount))
 	output, err := command.StdoutPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	command.Stderr = command.Stdout
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	clusters.commands = append(clusters.commands, command)
 	defer time.AfterFunc(syncTimeout, func() { _ = command.Process.Kill() }).Stop()
 	var url, printed string

@@ -13,6 +13,7 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/query"
@@ -57,7 +58,7 @@ func (b *metaBackend) SearchLedgers(_ context.Context, _ index.Key, within chain
 // findContractBalance returns a contract's balance of lumens from a real ledger.
 func findContractBalance(t *testing.T, file *recordingtest.File) xdr.LedgerEntry {
 	lumens, err := xdr.MustNewNativeAsset().ContractID(file.Passphrase)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	source := &testChain{Chain: segmenttest.Chain{Ledgers: file.Chains[0].Ledgers}, passphrase: file.Passphrase}
 	for _, ledger := range source.Ledgers {
 		for _, change := range source.listChanges(t, ledger.Sequence) {
@@ -77,7 +78,7 @@ func TestContractBalanceThroughExpiryEvictionAndRestoration(t *testing.T) {
 	entry := findContractBalance(t, file)
 	(**entry.Data.ContractData.Val.Map)[0].Val.I128 = &xdr.Int128Parts{Lo: 25_000_000}
 	key, err := entry.LedgerKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	keyHash := xdr.Hash(sha256.Sum256(segmenttest.Encode(t, key)))
 	newTTL := func(liveUntil xdr.Uint32) *xdr.LedgerEntry {
 		return &xdr.LedgerEntry{Data: xdr.LedgerEntryData{Type: xdr.LedgerEntryTypeTtl, Ttl: &xdr.TtlEntry{KeyHash: keyHash, LiveUntilLedgerSeq: liveUntil}}}
@@ -112,7 +113,7 @@ func TestContractBalanceThroughExpiryEvictionAndRestoration(t *testing.T) {
 	for watermark, expected := range map[uint32]uint32{19: 20, 20: 20, 21: 0} {
 		backend.watermark.Store(watermark)
 		reply, err := node.newRPCClient().GetLedgerEntries(t.Context(), rpc.GetLedgerEntriesRequest{Keys: []string{encodeBase64(t, key)}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, expected, *reply.Entries[0].LiveUntilLedgerSeq)
 	}
 	node.requireError(path+"9", http.StatusNotFound, "has no balance")

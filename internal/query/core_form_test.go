@@ -11,6 +11,7 @@ import (
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -20,7 +21,7 @@ import (
 func findLinkedLedger(t testing.TB, linked *testChain, protocolVersion uint32) (found chain.Sequence) {
 	for _, ledger := range linked.Ledgers {
 		header, err := archive.ParseHeader(ledger.Header)
-		if requireNoError(t, err); header.Version == protocolVersion && ledger.Results != nil {
+		if require.NoError(t, err); header.Version == protocolVersion && ledger.Results != nil {
 			found = ledger.Sequence
 		}
 	}
@@ -40,14 +41,14 @@ func TestEveryRouteServesTheMetaVersionOfTheProtocol(t *testing.T) {
 			node := startNode(t, nodeOptions{source: linked, watermark: test.sequence})
 			for route, encoded := range readLedgerMetaOfEveryRoute(t, node, test.sequence) {
 				var meta xdr.LedgerCloseMeta
-				requireNoError(t, xdr.SafeUnmarshalBase64(encoded, &meta))
+				require.NoError(t, xdr.SafeUnmarshalBase64(encoded, &meta))
 				if actual := meta.TxApplyProcessing(0).V; actual != test.expectedVersion || meta.V != actual-2 {
 					t.Errorf("%s: expected TransactionMeta V%d, actual V%d in LedgerCloseMeta V%d", route, test.expectedVersion, actual, meta.V)
 				}
 			}
 			for route, encoded := range readTransactionMetaOfEveryRoute(t, node, test.sequence) {
 				var meta xdr.TransactionMeta
-				if requireNoError(t, xdr.SafeUnmarshalBase64(encoded, &meta)); meta.V != test.expectedVersion {
+				if require.NoError(t, xdr.SafeUnmarshalBase64(encoded, &meta)); meta.V != test.expectedVersion {
 					t.Errorf("%s: expected TransactionMeta V%d, actual V%d", route, test.expectedVersion, meta.V)
 				}
 			}
@@ -69,7 +70,7 @@ func TestLargeAndSmallLedgersAreServedInOrder(t *testing.T) {
 	stream := node.sendRequest(http.MethodGet, fmt.Sprintf("/v1/meta?from=%d&to=%d", last-2, last+2), "").body
 	for expected := last - 2; expected <= last+2; expected++ {
 		record, rest, err := archive.SplitRecord(stream)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual, err := xdr.LedgerCloseMetaView(record).LedgerSequence(); err != nil || chain.Sequence(actual) != expected {
 			t.Fatalf("expected ledger %d, actual %d and error %v", expected, actual, err)
 		}
@@ -86,9 +87,9 @@ func formatPageRequest(method string, first chain.Sequence, limit int, format st
 func readLedgerMetaOfEveryRoute(t *testing.T, node *testNode, sequence chain.Sequence) map[string]string {
 	client := node.newRPCClient()
 	page, err := client.GetLedgers(t.Context(), rpc.GetLedgersRequest{StartLedger: uint32(sequence)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	latest, err := client.GetLatestLedger(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var ledger struct {
 		Meta string `json:"meta_xdr"`
 	}
@@ -116,9 +117,9 @@ func readTransactionMetaOfEveryRoute(t *testing.T, node *testNode, sequence chai
 	node.getJSON("/v1/accounts/"+first.Source+"/transactions?limit=1&order=desc", &ofAccount)
 	client := node.newRPCClient()
 	single, err := client.GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: first.Hash})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	page, err := client.GetTransactions(t.Context(), rpc.GetTransactionsRequest{StartLedger: uint32(sequence)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return map[string]string{
 		"/v1/ledgers": first.Meta, "/v1/transactions": byHash.Meta, "/v1/accounts": ofAccount.Transactions[0].Meta,
 		"getTransaction": single.ResultMetaXDR, "getTransactions": page.Transactions[0].ResultMetaXDR,
@@ -142,11 +143,11 @@ func BenchmarkRealMeta(b *testing.B) {
 			b.Run(fmt.Sprintf("protocol %d/%s", protocolVersion, request.name), func(b *testing.B) {
 				for b.Loop() {
 					prepared, err := http.NewRequestWithContext(b.Context(), request.method, node.url+request.path, strings.NewReader(request.body))
-					requireNoError(b, err)
+					require.NoError(b, err)
 					prepared.Header.Set("Content-Type", "application/json")
 					prepared.Header.Set("Accept-Encoding", "identity")
 					response, err := node.client.Do(prepared)
-					requireNoError(b, err)
+					require.NoError(b, err)
 					sizeBytes, err := io.Copy(io.Discard, response.Body)
 					if _ = response.Body.Close(); err != nil || sizeBytes < 50_000 {
 						b.Fatalf("expected a full reply, actual %d bytes, error %v", sizeBytes, err)

@@ -11,13 +11,14 @@ import (
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/txnbuild"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 )
 
 func formatMuxedAddress(t *testing.T, account string, id uint64) string {
 	muxed, err := xdr.MuxedAccountFromAccountId(account, id)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return muxed.Address()
 }
 
@@ -39,7 +40,7 @@ func newDepositChain(t *testing.T) (c *scriptedChain, exchange *keypair.Full) {
 	claimed := c.buildTransaction(root, &txnbuild.CreateClaimableBalance{Destinations: claimants, Asset: lumens, Amount: "7"})
 	c.closeLedger(claimed.ToXDR())
 	balanceID, err := claimed.ClaimableBalanceID(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.memo = nil
 	c.applyOperations(exchange, &txnbuild.ClaimClaimableBalance{BalanceID: balanceID})
 	c.applyOperations(root, &txnbuild.Payment{Destination: muxed, Asset: lumens, Amount: "3"},
@@ -49,7 +50,7 @@ func newDepositChain(t *testing.T) (c *scriptedChain, exchange *keypair.Full) {
 	reclaimed := c.buildTransaction(root, &txnbuild.CreateClaimableBalance{Destinations: claimants, Asset: lumens, Amount: "8"})
 	c.closeLedger(reclaimed.ToXDR())
 	balanceID, err = reclaimed.ClaimableBalanceID(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.applyOperations(root, &txnbuild.ClaimClaimableBalance{BalanceID: balanceID})
 	c.memo = txnbuild.MemoText("only failed")
 	c.closeLedger(c.buildTransaction(root, &txnbuild.Payment{Destination: exchange.Address(), Asset: dollars, Amount: "5555"}).ToXDR())

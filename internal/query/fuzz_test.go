@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // FuzzRequest covers the parsers of paths, parameters, cursors and JSON-RPC messages.
@@ -34,7 +36,7 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		response, err := node.client.Transport.RoundTrip(request) // A panic closes the connection.
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer response.Body.Close()
 		content, err := io.ReadAll(response.Body)
 		if err != nil || response.StatusCode == http.StatusInternalServerError || bytes.Contains(content, []byte(`"code":-32603`)) {

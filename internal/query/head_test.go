@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
@@ -41,10 +43,10 @@ func TestHeadRequestReadsOnlyTheStartOfAStream(t *testing.T) {
 	backend := &countingScanBackend{}
 	server := httptest.NewServer(query.NewHandler(backend, query.Options{}))
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodHead, server.URL+"/v1/meta?from=2&to=10000", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	response, err := server.Client().Do(request)
-	requireNoError(t, err)
-	requireNoError(t, response.Body.Close())
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 	server.Close() // waits for the handler
 	if response.StatusCode != http.StatusOK || response.ContentLength != -1 || backend.readCount.Load() > 100 {
 		t.Errorf("expected status 200 without a length after at most 100 ledgers, actual %d with length %d after %d", response.StatusCode, response.ContentLength, backend.readCount.Load())

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/strkey"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/query/horizon"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -32,20 +33,20 @@ func TestPagesOfAccountsEqualTheirStreamsUpToProtocol30(t *testing.T) {
 		stored := &source.Ledgers[index]
 		if ledgermeta.MayNeedConversion(stored.Meta) || stored.Meta[3] > 0 {
 			canonical, err := ledgermeta.Canonicalize(stored.Meta)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			stored.Meta, stored.Method = canonical.Meta, chain.MethodTrustedMeta
 		}
 		transactions, err := ledgerview.GetTransactions(stored, source.NetworkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		closeTime := source.getCloseTime(t, stored.Sequence)
 		content := horizon.LedgerContent{Sequence: stored.Sequence, CloseTime: closeTime, Transactions: transactions}
 		ledgers = append(ledgers, horizon.NewLedger(content, source.NetworkID))
-		requireNoError(t, ledgers[index].IndexAccounts())
+		require.NoError(t, ledgers[index].IndexAccounts())
 	}
 	node, addresses, typeCounts := startNode(t, nodeOptions{source: source, watermark: last}), map[string]bool{}, map[string]int{}
 	for _, record := range node.listHorizonRecords("/horizon/operations?limit=200&include_failed=true") {
 		var operation struct{ Type string }
-		requireNoError(t, json.Unmarshal(record, &operation))
+		require.NoError(t, json.Unmarshal(record, &operation))
 		typeCounts[operation.Type]++
 		for _, address := range accountPattern.FindAllString(string(record), -1) {
 			addresses[address] = true
@@ -59,14 +60,14 @@ func TestPagesOfAccountsEqualTheirStreamsUpToProtocol30(t *testing.T) {
 	}
 	for addressIndex, address := range slices.Sorted(maps.Keys(addresses)) {
 		key, err := strkey.Decode(strkey.VersionByteAccountID, address)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for collection, path := range paths {
 			selection := horizon.NewSelection(collection)
 			selection.Account, selection.IncludesFailed = (*[32]byte)(key), addressIndex%2 == 0
 			var expected []json.RawMessage
 			for _, ledger := range ledgers {
 				for record, err := range ledger.ListRecords(selection) {
-					requireNoError(t, err)
+					require.NoError(t, err)
 					expected = append(expected, record.AppendJSON(nil, horizon.BaseURL(node.url+"/horizon")))
 				}
 			}

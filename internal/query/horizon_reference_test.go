@@ -20,6 +20,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/network"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/query"
@@ -42,13 +43,13 @@ type recordedReply struct {
 
 func readRecordedReplies(t testing.TB, path string) (replies []recordedReply) {
 	file, err := os.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	content, err := gzip.NewReader(bufio.NewReader(file))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for decoder := json.NewDecoder(content); decoder.More(); {
 		var reply recordedReply
-		requireNoError(t, decoder.Decode(&reply))
+		require.NoError(t, decoder.Decode(&reply))
 		replies = append(replies, reply)
 	}
 	return replies
@@ -93,17 +94,17 @@ func describeDifference(expected, actual any) string {
 // compareWithHorizon sends the request of recorded as a proxy at horizon.test would. It returns false if the route is not served.
 func compareWithHorizon(t *testing.T, client *http.Client, url string, recorded recordedReply, isStream bool) bool {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/horizon"+recorded.Request, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Host = "horizon.test"
 	request.Header.Set("X-Forwarded-Uri", recorded.Request)
 	if isStream {
 		request.Header.Set("Accept", "text/event-stream")
 	}
 	response, err := client.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	switch {
 	case unservedRequestPattern.MatchString(recorded.Request):
 		if response.StatusCode != http.StatusNotImplemented {
@@ -124,9 +125,9 @@ func compareWithHorizon(t *testing.T, client *http.Client, url string, recorded 
 		return true
 	}
 	var expected, actual any = nil, string(content)
-	requireNoError(t, json.Unmarshal(recorded.Body, &expected))
+	require.NoError(t, json.Unmarshal(recorded.Body, &expected))
 	if _, isText := expected.(string); !isText {
-		requireNoError(t, json.Unmarshal(content, &actual))
+		require.NoError(t, json.Unmarshal(content, &actual))
 	}
 	if recorded.Request == "/" {
 		for _, name := range instanceFields {
@@ -143,7 +144,7 @@ func TestRepliesEqualThoseOfHorizon(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(testutil.GetReferenceDirectory(t), "horizon-replies")
 	parameters, err := scenario.ReadFile(filepath.Join(directory, "scenario.json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	source := generateChainFrom(t, parameters.Chain)
 	const expectedHash = "0d94f6e8a6c0dec6e66c95142aad9a0582eb0d863d5950202433d39c75e4bf46"
 	if actual := source.GetLedger(1023).Hash.String(); actual != expectedHash {
@@ -151,7 +152,7 @@ func TestRepliesEqualThoseOfHorizon(t *testing.T) {
 	}
 	url := getClusterURL(t, source, 1023, clusterShape{3, 1})
 	paths, err := filepath.Glob(filepath.Join(directory, "*.jsonl.gz"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
@@ -193,7 +194,7 @@ func TestRepliesForPublicLedgersEqualThoseOfHorizon(t *testing.T) {
 	for _, recorded := range laketest.ReadChains(t, "ledger-close-meta/pubnet-protocol-[23]?.xdr.zst") {
 		for _, ledger := range recorded.Ledgers {
 			header, err := archive.ParseHeader(ledger.Header)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			backend.ledgers[ledger.Sequence] = &reader.Ledger{Ledger: ledger, Summary: segment.Summary{CloseTime: header.CloseTime}}
 		}
 	}

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/query"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/chain"
@@ -68,13 +70,13 @@ type eventReader struct {
 // openStream returns once the node has accepted the stream.
 func (n *testNode) openStream(path string, headers ...string) eventReader {
 	request, err := http.NewRequestWithContext(n.t.Context(), http.MethodGet, n.url+"/horizon"+path, nil)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	request.Header.Set("Accept", "text/event-stream")
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
 	response, err := n.client.Do(request) //nolint:bodyclose // The end of the test's context closes it.
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	events := eventReader{n.t, bufio.NewReader(response.Body)}
 	if response.StatusCode != http.StatusOK || events.readField("data") != `"hello"` {
 		n.t.Fatalf("%s: expected a stream, actual status %d", path, response.StatusCode)
@@ -89,7 +91,7 @@ func (r eventReader) readField(name string) string {
 		if err == io.EOF {
 			return ""
 		}
-		requireNoError(r.t, err)
+		require.NoError(r.t, err)
 		if value, isField := strings.CutPrefix(line, name+": "); isField {
 			return strings.TrimSpace(value)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/protocols/horizon/operations"
 	"github.com/stellar/go-stellar-sdk/toid"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/chain"
@@ -36,10 +37,10 @@ type classicPayment struct {
 func (c *testChain) listClassicPayments(t testing.TB, last chain.Sequence) (payments []classicPayment) {
 	for sequence := chain.Sequence(2); sequence <= last; sequence++ {
 		transactions, err := ledgerview.GetTransactions(c.GetLedger(sequence), c.NetworkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, transaction := range transactions {
 			var envelope xdr.TransactionEnvelope
-			requireNoError(t, envelope.UnmarshalBinary(transaction.Envelope))
+			require.NoError(t, envelope.UnmarshalBinary(transaction.Envelope))
 			for index, operation := range envelope.Operations() {
 				source, destination := envelope.SourceAccount(), getPaymentDestination(operation.Body)
 				if operation.SourceAccount != nil {
@@ -111,7 +112,7 @@ func TestGoHorizonClient(t *testing.T) {
 					}
 				}
 			}
-			if requireNoError(t, err); order == horizonclient.OrderDesc {
+			if require.NoError(t, err); order == horizonclient.OrderDesc {
 				slices.Reverse(actual)
 			}
 			if len(expected) < 30 || !slices.Equal(expected, actual) {
@@ -121,7 +122,7 @@ func TestGoHorizonClient(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var streamed []string
 		request := horizonclient.OperationRequest{ForAccount: account, Cursor: expected[2], Limit: 1}
-		requireNoError(t, client.StreamPayments(ctx, request, func(payment operations.Operation) {
+		require.NoError(t, client.StreamPayments(ctx, request, func(payment operations.Operation) {
 			if streamed = append(streamed, payment.GetID()); len(streamed) == 20 {
 				cancel()
 			}
@@ -135,23 +136,23 @@ func TestGoHorizonClient(t *testing.T) {
 
 func checkSingleResources(t *testing.T, node *testNode, client *horizonclient.Client, account, operationID string) {
 	root, err := client.Root()
-	if requireNoError(t, err); root.HorizonSequence != testWatermark || root.NetworkPassphrase != node.passphrase {
+	if require.NoError(t, err); root.HorizonSequence != testWatermark || root.NetworkPassphrase != node.passphrase {
 		t.Errorf("unexpected root %+v", root)
 	}
 	detail, err := client.AccountDetail(horizonclient.AccountRequest{AccountID: account})
-	if requireNoError(t, err); detail.AccountID != account || detail.Balances[len(detail.Balances)-1].Type != "native" {
+	if require.NoError(t, err); detail.AccountID != account || detail.Balances[len(detail.Balances)-1].Type != "native" {
 		t.Errorf("unexpected account %+v", detail)
 	}
 	operation, err := client.OperationDetail(operationID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transaction, err := client.TransactionDetail(operation.GetTransactionHash())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ledger, err := client.LedgerDetail(uint32(transaction.Ledger))
-	if requireNoError(t, err); ledger.Hash != node.GetLedger(chain.Sequence(transaction.Ledger)).Hash.String() {
+	if require.NoError(t, err); ledger.Hash != node.GetLedger(chain.Sequence(transaction.Ledger)).Hash.String() {
 		t.Errorf("unexpected ledger %+v", ledger)
 	}
 	stats, err := client.FeeStats()
-	if requireNoError(t, err); stats.LastLedger != testWatermark {
+	if require.NoError(t, err); stats.LastLedger != testWatermark {
 		t.Errorf("unexpected fee statistics %+v", stats)
 	}
 	if _, err := client.LedgerDetail(testWatermark + 1); !horizonclient.IsNotFoundError(err) {
@@ -317,7 +318,7 @@ func TestAccountsListTheirContractPayments(t *testing.T) {
 	node, expected := startNode(t, nodeOptions{source: linked, watermark: last}), map[string][]string{}
 	for _, record := range node.listHorizonRecords("/horizon/payments?limit=200") {
 		var call operations.InvokeHostFunction
-		requireNoError(t, json.Unmarshal(record, &call))
+		require.NoError(t, json.Unmarshal(record, &call))
 		for _, change := range call.AssetBalanceChanges {
 			for _, address := range []string{change.From, change.To, call.SourceAccount} {
 				if strings.HasPrefix(address, "G") {

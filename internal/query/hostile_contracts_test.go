@@ -9,6 +9,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -75,7 +76,7 @@ func TestAnotherContractCannotHideABalance(t *testing.T) {
 	balance := newMapValue(newField("amount", newAmountValue(0, 5)), newField("authorized", xdr.ScVal{B: new(true)}))
 	otherEntry := newContractDataEntry(otherID, balanceKey, balance)
 	otherKey, err := otherEntry.LedgerKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// The other contract has created its entry with a value that is not a map, which no list has.
 	c.callChanges = xdr.LedgerEntryChanges{
 		{Type: xdr.LedgerEntryChangeTypeLedgerEntryState, State: otherEntry},

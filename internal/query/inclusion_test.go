@@ -8,6 +8,7 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/txnbuild"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/command/proof"
 	"ledgersync/internal/stellar/chain"
@@ -16,7 +17,7 @@ import (
 
 func (n *testNode) newNodeClient() *nodeclient.Client {
 	client, err := nodeclient.New(n.url, "")
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	n.t.Cleanup(client.Close)
 	return client
 }
@@ -32,9 +33,9 @@ func TestHashSelectsTheInclusionThatConsumedItsSequenceNumber(t *testing.T) {
 	}
 	wrapInFeeBump := func(inner *txnbuild.Transaction, baseFee int64) xdr.TransactionEnvelope {
 		wrapper, err := txnbuild.NewFeeBumpTransaction(txnbuild.FeeBumpTransactionParams{Inner: inner, FeeAccount: root.Address(), BaseFee: baseFee})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		wrapper, err = wrapper.Sign(c.passphrase, root)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return wrapper.ToXDR()
 	}
 	expectedByHash := map[chain.Hash]inclusion{}
@@ -59,13 +60,13 @@ func TestHashSelectsTheInclusionThatConsumedItsSequenceNumber(t *testing.T) {
 		}
 		c.finishSegment()
 		hash, err := transaction.Hash(c.passphrase)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectedByHash[hash] = inclusion{ledger, resultCode, payment.Destination == root.Address()}
 	}
 	last := c.GetRange().Last
 	requireRPCInclusion := func(t *testing.T, node *testNode, hash chain.Hash) {
 		reply, err := node.newRPCClient().GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: hash.String()})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, expectedByHash[hash].Ledger, chain.Sequence(reply.Ledger))
 	}
 	requireInclusion := func(t *testing.T, node *testNode, hash chain.Hash) {
@@ -97,9 +98,9 @@ func TestHashSelectsTheInclusionThatConsumedItsSequenceNumber(t *testing.T) {
 			}
 			var encoded bytes.Buffer
 			summary, err := proof.Create(t.Context(), node.newNodeClient(), hash, 0, &encoded)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			report, err := proof.Verify(t.Context(), &encoded, []chain.Anchor{summary.Anchor})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, expected, inclusion{report.Ledger, report.ResultCode, report.Successful})
 			requireEqual(t, expected.ResultCode == "tx_bad_seq", report.Warning != "")
 		}

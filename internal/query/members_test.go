@@ -12,6 +12,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/txnbuild"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/query"
@@ -69,7 +70,7 @@ func requireMembers(t *testing.T, backend query.Backend, source *testChain, asOf
 				continue
 			}
 			ledgerKey, err := change.Post.LedgerKey()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, list := range listOwningLists(change.Post.Data) {
 				name := fmt.Sprint(list)
 				if keysByList[name] == nil {
@@ -79,7 +80,7 @@ func requireMembers(t *testing.T, backend query.Backend, source *testChain, asOf
 			}
 		}
 		entries, err := ledgerview.GetFinalEntries(source.GetLedger(sequence).Meta, func([]byte) bool { return true })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		maps.Copy(state, entries)
 	}
 	liveCounts := map[string]int{}
@@ -94,7 +95,7 @@ func requireMembers(t *testing.T, backend query.Backend, source *testChain, asOf
 		var members []uint64
 		for after, isFirst := uint64(0), true; isFirst || after != 0; isFirst = false {
 			versions, next, err := backend.ReadMembers(t.Context(), list, after, asOf, limit, 4)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, version := range versions {
 				actual[string(version.Key)], members = version.Entry, append(members, index.GetEntryMember(version.Key))
 			}
@@ -141,12 +142,12 @@ func TestContractBalanceStaysInItsListsAfterEviction(t *testing.T) {
 	var entry *xdr.LedgerEntry
 	for i := 0; entry == nil; i++ {
 		meta = xdr.LedgerCloseMeta{}
-		requireNoError(t, meta.UnmarshalBinary(file.Chains[i].Ledgers[0].Meta))
+		require.NoError(t, meta.UnmarshalBinary(file.Chains[i].Ledgers[0].Meta))
 		entry = createContractBalance(meta.V2)
 	}
 	source.appendLinkedLedger(t, meta.V2)
 	ledgerKey, err := entry.LedgerKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	meta.V2.TxProcessing, meta.V2.TxSet.V1TxSet.Phases, meta.V2.EvictedKeys = nil, nil, []xdr.LedgerKey{ledgerKey}
 	meta.V2.LedgerHeader.Header.TxSetResultHash = sha256.Sum256(make([]byte, 4))
 	source.appendLinkedLedger(t, meta.V2)
@@ -158,7 +159,7 @@ func TestContractBalanceStaysInItsListsAfterEviction(t *testing.T) {
 	for _, list := range listOwningLists(entry.Data) {
 		live, _, liveError := backend.ReadMembers(t.Context(), list, 0, 1, 10, 4)
 		evicted, _, evictedError := backend.ReadMembers(t.Context(), list, 0, 3, 10, 4)
-		requireNoError(t, errors.Join(liveError, evictedError))
+		require.NoError(t, errors.Join(liveError, evictedError))
 		if len(live) != 1 || len(evicted) != 1 || live[0].IsEvicted || !evicted[0].IsEvicted || !bytes.Equal(evicted[0].Entry, live[0].Entry) {
 			t.Errorf("list %v: expected one entry before and after its eviction, actual %v and %v", list, live, evicted)
 		}
@@ -236,7 +237,7 @@ func TestTokenAndContractKeysFindTheirEvents(t *testing.T) {
 	for _, key := range keys {
 		var actual []chain.Sequence
 		for ledger, err := range backend.SearchLedgers(t.Context(), key, chain.Range{First: 1, Last: sequence}, index.Ascending, 1) {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			actual = append(actual, ledger)
 		}
 		if !slices.Equal(actual, []chain.Sequence{sequence}) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/amount"
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -70,9 +71,9 @@ func TestPoolHasTheAssetsOfItsIDAndTheSharesOfItsHolders(t *testing.T) {
 		}
 		node.getJSON("/v1/liquidity_pools/"+address, &pool)
 		assets, err := xdr.BuildAssets(pool.Reserves[0].Asset + "," + pool.Reserves[1].Asset)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		parameters, err := xdr.LiquidityPoolParameters{ConstantProduct: &xdr.LiquidityPoolConstantProductParameters{AssetA: assets[0], AssetB: assets[1], Fee: xdr.LiquidityPoolFeeV18}}.MarshalBinary()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if pool.ID != sha256.Sum256(parameters) || int64(amount.MustParse(pool.TotalShares)) != expected {
 			t.Errorf("pool %s: expected %d shares and the assets of its ID, actual %+v", address, expected, pool)
 		}

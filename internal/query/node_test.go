@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/query"
@@ -38,8 +40,6 @@ const (
 	testWatermark = 200
 )
 
-var requireNoError = segmenttest.RequireNoError
-
 type testChain struct {
 	segmenttest.Chain
 	passphrase string
@@ -51,14 +51,14 @@ func generateChain(t testing.TB, ledgerCount chain.Sequence, accountCount int, l
 
 func generateChainFrom(t testing.TB, parameters scenario.Chain) *testChain {
 	stream, err := generator.OpenStream(context.Background(), generator.StreamOptions{Chain: parameters, HasMeta: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	generated := &testChain{passphrase: generator.GetPassphrase(parameters)}
 	generated.Engine = engine.NameReplay
 	generated.NetworkID, generated.Snapshots = archive.ComputeNetworkID(generated.passphrase), map[chain.Sequence]*chain.Snapshot{}
 	for range parameters.Ledgers {
 		closed, err := stream.CloseLedger(context.Background())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if generated.Ledgers = append(generated.Ledgers, closed.Ledger); closed.Snapshot != nil {
 			generated.Snapshots[closed.Sequence] = closed.Snapshot
 		}
@@ -80,7 +80,7 @@ func getSharedChain(t testing.TB) *testChain {
 
 func (c *testChain) getCloseTime(t testing.TB, sequence chain.Sequence) int64 {
 	header, err := archive.ParseHeader(c.GetLedger(sequence).Header)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return header.CloseTime
 }
 
@@ -133,7 +133,7 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 	node.leaderReply.Store(reply)
 
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	leaderListener, storeListener, directory := listenOnLoopback(t), listenOnLoopback(t), t.TempDir()
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -172,7 +172,7 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 			continue
 		}
 		content := node.WriteSegment(t, segmentSize.Range(index))
-		requireNoError(t, uploader.UploadSegment(t.Context(), storeListener.Addr().String(), bytes.NewReader(content), int64(len(content)), nil))
+		require.NoError(t, uploader.UploadSegment(t.Context(), storeListener.Addr().String(), bytes.NewReader(content), int64(len(content)), nil))
 	}
 	testutil.WaitUntil(t, "the store reports a segment", node.hasReceipt.Load)
 
@@ -192,7 +192,7 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 
 func listenOnLoopback(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return listener
 }
 
@@ -253,15 +253,15 @@ type testResponse struct {
 func (n *testNode) sendRequest(method, path, body string, headers ...string) testResponse {
 	n.t.Helper()
 	request, err := http.NewRequestWithContext(n.t.Context(), method, n.url+path, bytes.NewReader([]byte(body)))
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
 	response, err := n.client.Do(request)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	result := testResponse{response.StatusCode, response.Header, content}
 	checkAgainstDescription(n.t, request, result)
 	return result
@@ -273,7 +273,7 @@ func (n *testNode) getJSON(path string, reply any) {
 	if response.statusCode != http.StatusOK {
 		n.t.Fatalf("GET %s: status %d: %s", path, response.statusCode, response.body)
 	}
-	requireNoError(n.t, json.Unmarshal(response.body, reply))
+	require.NoError(n.t, json.Unmarshal(response.body, reply))
 }
 
 // requireError checks the status and that the body contains expectedText.

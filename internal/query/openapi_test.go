@@ -16,6 +16,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 )
 
 var loadDescription = sync.OnceValues(func() (*openapi3.T, error) { return openapi3.NewLoader().LoadFromFile("openapi.json") })
@@ -33,7 +34,7 @@ var loadRouter = sync.OnceValues(func() (routers.Router, error) {
 func checkAgainstDescription(t testing.TB, request *http.Request, response testResponse) {
 	t.Helper()
 	router, err := loadRouter()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	route, pathParameters, err := router.FindRoute(request)
 	if err != nil {
 		if response.statusCode == http.StatusOK && strings.HasPrefix(request.URL.Path, "/v1/") {
@@ -49,9 +50,9 @@ func checkAgainstDescription(t testing.TB, request *http.Request, response testR
 		request.Body, _ = request.GetBody() // it reads from memory
 	}
 	if response.statusCode == http.StatusOK {
-		requireNoError(t, openapi3filter.ValidateRequest(context.Background(), input))
+		require.NoError(t, openapi3filter.ValidateRequest(context.Background(), input))
 	}
-	requireNoError(t, openapi3filter.ValidateResponse(context.Background(), &openapi3filter.ResponseValidationInput{
+	require.NoError(t, openapi3filter.ValidateResponse(context.Background(), &openapi3filter.ResponseValidationInput{
 		RequestValidationInput: input, Status: response.statusCode, Header: response.header, Body: io.NopCloser(bytes.NewReader(response.body)),
 	}))
 }
@@ -60,7 +61,7 @@ func TestEveryDescribedPathIsServed(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, nodeOptions{})
 	description, err := loadDescription()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	examples := strings.NewReplacer("{sequence}", "100", "{asset}", "USD:"+node.getRootAddress(), "{id}", node.getRootAddress(), "/segments", "/segments?from=1&to=63",
 		"{hash}", node.listTransactions(t, 1, 100)[0].Hash.HexString())
 	for path, item := range description.Paths.Map() {

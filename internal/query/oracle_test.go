@@ -8,6 +8,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/ingest"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -20,7 +21,7 @@ func encodeBase64(t testing.TB, value any) string {
 }
 
 func (c *testChain) decodeMeta(t testing.TB, sequence chain.Sequence) (meta xdr.LedgerCloseMeta) {
-	requireNoError(t, xdr.SafeUnmarshal(c.GetLedger(sequence).Meta, &meta))
+	require.NoError(t, xdr.SafeUnmarshal(c.GetLedger(sequence).Meta, &meta))
 	return meta
 }
 
@@ -30,7 +31,7 @@ func readAll[Item any](t testing.TB, read func() (Item, error)) (items []Item) {
 		if errors.Is(err, io.EOF) {
 			return items
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 		items = append(items, item)
 	}
 }
@@ -38,7 +39,7 @@ func readAll[Item any](t testing.TB, read func() (Item, error)) (items []Item) {
 func (c *testChain) listTransactions(t testing.TB, first, last chain.Sequence) (transactions []ingest.LedgerTransaction) {
 	for sequence := first; sequence <= last; sequence++ {
 		source, err := ingest.NewLedgerTransactionReaderFromLedgerCloseMeta(c.passphrase, c.decodeMeta(t, sequence))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		transactions = append(transactions, readAll(t, source.Read)...)
 	}
 	return transactions
@@ -46,7 +47,7 @@ func (c *testChain) listTransactions(t testing.TB, first, last chain.Sequence) (
 
 func (c *testChain) listChanges(t testing.TB, sequence chain.Sequence) []ingest.Change {
 	source, err := ingest.NewLedgerChangeReaderFromLedgerCloseMeta(c.passphrase, c.decodeMeta(t, sequence))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return readAll(t, source.Read)
 }
 
@@ -58,7 +59,7 @@ func (s ledgerState) applyChanges(t testing.TB, changes []ingest.Change) map[str
 	accounts := map[string]bool{}
 	for _, change := range changes {
 		ledgerKey, err := change.LedgerKey()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		s[encodeBase64(t, ledgerKey)] = change.Post
 		if ledgerKey.Account != nil {
 			accounts[ledgerKey.Account.AccountId.Address()] = true

@@ -13,6 +13,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/txnbuild"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/testutil/browser"
 )
@@ -152,7 +153,7 @@ func TestPageShowsSupplyHoldersContractsAndTokens(t *testing.T) {
 func TestPageKeepsItsFormWhenFindTimesOut(t *testing.T) {
 	c, exchange := newDepositChain(t)
 	target, err := url.Parse(c.startNode().url)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	forwarder := httputil.NewSingleHostReverseProxy(target)
 	forwarder.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -16,6 +16,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/network"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/lake/laketest"
@@ -34,7 +35,7 @@ func linkRealLedgers(t testing.TB) (*testChain, chain.Sequence) {
 	for _, recorded := range laketest.ReadChains(t, "ledger-close-meta/pubnet-protocol-[23]?.xdr.zst") {
 		for _, ledger := range recorded.Ledgers {
 			meta = xdr.LedgerCloseMeta{}
-			if requireNoError(t, meta.UnmarshalBinary(ledger.Meta)); meta.V2 != nil { // The upgrade to 20 has a legacy set.
+			if require.NoError(t, meta.UnmarshalBinary(ledger.Meta)); meta.V2 != nil { // The upgrade to 20 has a legacy set.
 				linked.appendLinkedLedger(t, meta.V2)
 			}
 		}
@@ -56,7 +57,7 @@ func (c *testChain) appendLinkedLedger(t testing.TB, meta *xdr.LedgerCloseMetaV2
 	entry.Header.ScpValue.TxSetHash = sha256.Sum256(laketest.Encode(t, meta.TxSet))
 	entry.Hash = sha256.Sum256(laketest.Encode(t, entry.Header))
 	renumbered, err := ledgermeta.Canonicalize(laketest.Encode(t, xdr.LedgerCloseMeta{V: 2, V2: meta}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	renumbered.Method = chain.MethodTrustedMeta
 	c.Ledgers = append(c.Ledgers, renumbered)
 }
@@ -86,20 +87,20 @@ type expectedTransaction struct {
 
 func listExpectedTransactions(t *testing.T, passphrase string, coreMeta []byte) (transactions []expectedTransaction) {
 	var meta xdr.LedgerCloseMeta
-	requireNoError(t, meta.UnmarshalBinary(coreMeta))
+	require.NoError(t, meta.UnmarshalBinary(coreMeta))
 	reader, err := ingest.NewLedgerTransactionReaderFromLedgerCloseMeta(passphrase, meta)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for range meta.CountTransactions() {
 		transaction, err := reader.Read()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = transaction.GetChanges()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected := expectedTransaction{
 			Hash: transaction.Hash.HexString(), Meta: base64.StdEncoding.EncodeToString(laketest.Encode(t, transaction.UnsafeMeta)),
 			Ledger: meta.LedgerSequence(), Protocol: meta.ProtocolVersion(),
 		}
 		events, err := transaction.GetTransactionEvents()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, operationEvents := range events.OperationEvents {
 			for _, event := range operationEvents {
 				// An asset contract's mint from before protocol 23 is served without its administrator.
@@ -124,9 +125,9 @@ func TestRealMetaOfProtocols20To30ComesBack(t *testing.T) {
 	for index := range linked.Ledgers[:last] {
 		ledger := &linked.Ledgers[index]
 		coreMeta, err := ledgermeta.ConvertToCoreForm(ledger.Meta)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		page, err := client.GetLedgers(t.Context(), rpc.GetLedgersRequest{StartLedger: uint32(ledger.Sequence), Pagination: &rpc.LedgerPaginationOptions{Limit: 1}})
-		if requireNoError(t, err); page.Ledgers[0].LedgerMetadata != base64.StdEncoding.EncodeToString(coreMeta) {
+		if require.NoError(t, err); page.Ledgers[0].LedgerMetadata != base64.StdEncoding.EncodeToString(coreMeta) {
 			t.Fatalf("getLedgers: the meta of ledger %d differs", ledger.Sequence)
 		}
 		eventfulCount := 0
@@ -145,7 +146,7 @@ func TestRealMetaOfProtocols20To30ComesBack(t *testing.T) {
 	}
 	for _, expected := range sample {
 		actual, err := client.GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: expected.Hash})
-		if requireNoError(t, err); actual.Ledger != expected.Ledger {
+		if require.NoError(t, err); actual.Ledger != expected.Ledger {
 			t.Fatalf("getTransaction %s: expected ledger %d, actual %d", expected.Hash, expected.Ledger, actual.Ledger)
 		}
 		requireEqual(t, expected.Meta, actual.ResultMetaXDR)
@@ -158,7 +159,7 @@ func TestRealMetaOfProtocols20To30ComesBack(t *testing.T) {
 		testutil.SkipWithoutTool(t, "the JavaScript SDK is not in testdata/javascript/node_modules")
 	}
 	input, err := json.Marshal(sample)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), testutil.FindTool(t, "node"), "testdata/javascript/check_meta.js", node.url+"/rpc")
 	command.Stdin = bytes.NewReader(input)
 	output, err := command.CombinedOutput()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/archive"
@@ -20,7 +21,7 @@ import (
 // listRoutes returns the method and a path of every route.
 func listRoutes(t *testing.T) [][2]string {
 	description, err := loadDescription()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	routes := [][2]string{
 		{http.MethodPost, "/rpc"}, {http.MethodPost, "/rpc/"}, {http.MethodGet, "/metrics"},
 		{http.MethodGet, "/archive/" + archive.RootStatePath},
@@ -102,7 +103,7 @@ type rpcReply struct {
 
 func (n *testNode) callRPC(method, parameters string) (reply rpcReply) {
 	response := n.sendRequest(http.MethodPost, "/rpc", fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, method, parameters))
-	requireNoError(n.t, json.Unmarshal(response.body, &reply))
+	require.NoError(n.t, json.Unmarshal(response.body, &reply))
 	return reply
 }
 
@@ -145,7 +146,7 @@ func TestLedgerEntriesAtAPastLedger(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, nodeOptions{})
 	key, err := json.Marshal(encodeAccountKey(t, node.getRootAddress()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	versions := map[uint32]bool{}
 	for _, sequence := range []int{1, 60, 150, testWatermark} {
 		var expected struct {
@@ -154,7 +155,7 @@ func TestLedgerEntriesAtAPastLedger(t *testing.T) {
 		node.getJSON(fmt.Sprintf("/v1/accounts/%s?ledger=%d", node.getRootAddress(), sequence), &expected)
 		var actual rpc.GetLedgerEntriesResponse
 		reply := node.callRPC("getLedgerEntries", fmt.Sprintf(`{"keys":[%s],"ledger":%d}`, key, sequence))
-		requireNoError(t, json.Unmarshal(reply.Result, &actual))
+		require.NoError(t, json.Unmarshal(reply.Result, &actual))
 		requireEqual(t, expected.LastModifiedLedger, actual.Entries[0].LastModifiedLedger)
 		requireEqual(t, uint32(testWatermark), actual.LatestLedger)
 		versions[expected.LastModifiedLedger] = true

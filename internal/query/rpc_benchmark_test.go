@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func BenchmarkRPCPage(b *testing.B) {
@@ -17,7 +19,7 @@ func BenchmarkRPCPage(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				response, err := http.Post(node.url+"/rpc", "application/json", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"`+name+`","params":`+parameters+`}`))
-				requireNoError(b, err)
+				require.NoError(b, err)
 				sizeBytes, err := io.Copy(io.Discard, response.Body)
 				if _ = response.Body.Close(); err != nil || sizeBytes < 50_000 {
 					b.Fatalf("expected a full page, actual %d bytes, error %v", sizeBytes, err)

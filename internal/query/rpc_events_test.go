@@ -10,6 +10,7 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 )
 
 // listEvents pages through getEvents until its cursor stays.
@@ -17,9 +18,9 @@ func (n *testNode) listEvents(t *testing.T, limit uint, filters ...rpc.EventFilt
 	client, request := n.newRPCClient(), rpc.GetEventsRequest{StartLedger: 1, Filters: filters, Pagination: &rpc.PaginationOptions{Limit: limit}}
 	for {
 		page, err := client.GetEvents(t.Context(), request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		cursor, err := rpc.ParseCursor(page.Cursor)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if events = append(events, page.Events...); request.Pagination.Cursor != nil && cursor == *request.Pagination.Cursor {
 			return events
 		}
@@ -30,9 +31,9 @@ func (n *testNode) listEvents(t *testing.T, limit uint, filters ...rpc.EventFilt
 func decodeEvent(t *testing.T, info rpc.EventInfo) xdr.ContractEvent {
 	body := &xdr.ContractEventV0{Topics: make([]xdr.ScVal, len(info.TopicXDR))}
 	for index, topic := range info.TopicXDR {
-		requireNoError(t, xdr.SafeUnmarshalBase64(topic, &body.Topics[index]))
+		require.NoError(t, xdr.SafeUnmarshalBase64(topic, &body.Topics[index]))
 	}
-	requireNoError(t, xdr.SafeUnmarshalBase64(info.ValueXDR, &body.Data))
+	require.NoError(t, xdr.SafeUnmarshalBase64(info.ValueXDR, &body.Data))
 	return xdr.ContractEvent{
 		ContractId: new(xdr.ContractId(strkey.MustDecode(strkey.VersionByteContract, info.ContractID))),
 		Type:       rpc.GetEventTypeXDRFromEventType()[info.EventType], Body: xdr.ContractEventBody{V0: body},
@@ -54,19 +55,19 @@ func TestEventsAgreeWithTransactionsAndFilters(t *testing.T) {
 		requireEqual(t, len(transactions), len(byTransaction))
 		for _, transaction := range transactions[len(transactions)-50:] {
 			reply, err := node.newRPCClient().GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: transaction.Hash.HexString()})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			var fee xdr.TransactionEvent
-			requireNoError(t, xdr.SafeUnmarshalBase64(reply.Events.TransactionEventsXDR[0], &fee))
+			require.NoError(t, xdr.SafeUnmarshalBase64(reply.Events.TransactionEventsXDR[0], &fee))
 			requireEqual(t, uint64(transaction.Result.Result.FeeCharged), uint64(fee.Event.Body.V0.Data.I128.Lo))
 			requireEqual(t, byTransaction[reply.TransactionHash], append([]string{encodeBase64(t, fee.Event)}, slices.Concat(reply.Events.ContractEventsXDR...)...))
 		}
 
 		for range 2 { // the second page comes from the ledger's cached events
 			page, err := node.newRPCClient().GetTransactions(t.Context(), rpc.GetTransactionsRequest{StartLedger: testWatermark})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, listed := range page.Transactions {
 				found, err := node.newRPCClient().GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: listed.TransactionHash})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				requireEqual(t, found.TransactionDetails, listed.TransactionDetails)
 			}
 		}
@@ -80,7 +81,7 @@ func TestEventsAgreeWithTransactionsAndFilters(t *testing.T) {
 				last.ContractID, last.TopicXDR[0], last.TopicXDR[1], issued.TopicXDR[1], issued.TopicXDR[0]),
 		} {
 			var request rpc.GetEventsRequest
-			requireNoError(t, json.Unmarshal([]byte(text), &request.Filters))
+			require.NoError(t, json.Unmarshal([]byte(text), &request.Filters))
 			var expected []rpc.EventInfo
 			for index := range all {
 				if request.Matches(xdr.DiagnosticEvent{Event: decoded[index]}) {
@@ -94,7 +95,7 @@ func TestEventsAgreeWithTransactionsAndFilters(t *testing.T) {
 		}
 
 		bounded, err := node.newRPCClient().GetEvents(t.Context(), rpc.GetEventsRequest{StartLedger: 190, EndLedger: 191, Pagination: &rpc.PaginationOptions{Limit: 10000}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, slices.DeleteFunc(all, func(info rpc.EventInfo) bool { return info.Ledger != 190 }), bounded.Events)
 	})
 }
@@ -111,26 +112,26 @@ func TestRPCGivesJSONInsteadOfBase64(t *testing.T) {
 		}
 	}
 	found, err := client.GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: transaction.Hash.HexString(), Format: rpc.FormatJSON})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireJSON(found.EnvelopeXDR, found.EnvelopeJSON, `"source_account":"`+source)
 	requireJSON(found.ResultXDR, found.ResultJSON, fmt.Sprintf(`"fee_charged":"%d"`, transaction.Result.Result.FeeCharged))
 	requireJSON(found.ResultMetaXDR, found.ResultMetaJSON, `"tx_changes_before"`)
 	requireJSON(strings.Join(found.Events.TransactionEventsXDR, ""), found.Events.TransactionEventsJSON[0], `"before_all_txs"`)
 
 	page, err := client.GetTransactions(t.Context(), rpc.GetTransactionsRequest{StartLedger: testWatermark, Format: rpc.FormatJSON})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, found.TransactionDetails, page.Transactions[0].TransactionDetails)
 	ledgers, err := client.GetLedgers(t.Context(), rpc.GetLedgersRequest{StartLedger: testWatermark, Format: rpc.FormatJSON})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireJSON(ledgers.Ledgers[0].LedgerHeader, ledgers.Ledgers[0].LedgerHeaderJSON, fmt.Sprint(`"ledger_seq":`, testWatermark))
 	requireJSON(ledgers.Ledgers[0].LedgerMetadata, ledgers.Ledgers[0].LedgerMetadataJSON, string(found.ResultMetaJSON))
 	events, err := client.GetEvents(t.Context(), rpc.GetEventsRequest{StartLedger: testWatermark, Format: rpc.FormatJSON})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireJSON(strings.Join(events.Events[0].TopicXDR, ""), events.Events[0].TopicJSON[0], `{"symbol":"fee"}`)
 	account := xdr.MustAddress(node.getRootAddress())
 	key, err := account.LedgerKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	entries, err := client.GetLedgerEntries(t.Context(), rpc.GetLedgerEntriesRequest{Keys: []string{encodeBase64(t, key)}, Format: rpc.FormatJSON})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireJSON(entries.Entries[0].DataXDR, entries.Entries[0].DataJSON, `{"account":{"account_id":"`+node.getRootAddress())
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -21,7 +22,7 @@ func TestLumensCreatedInTheUpgradeToProtocol8HaveAMintEvent(t *testing.T) {
 		Tx: xdr.Transaction{SourceAccount: account.ToMuxedAccount(), Operations: []xdr.Operation{{Body: payment}}},
 	}}
 	hash, err := archive.ComputeTransactionHash(chain.Hash{}, segmenttest.Encode(t, envelope))
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	result := xdr.TransactionResultPair{TransactionHash: xdr.Hash(hash), Result: xdr.TransactionResult{Result: xdr.TransactionResultResult{
 		Results: &[]xdr.OperationResult{{Tr: &xdr.OperationResultTr{Type: xdr.OperationTypePayment, PaymentResult: &xdr.PaymentResult{}}}},
 	}}}
@@ -43,7 +44,7 @@ func TestLumensCreatedInTheUpgradeToProtocol8HaveAMintEvent(t *testing.T) {
 		}},
 	}})
 	events, err := listLedgerEvents(&ledger, chain.Hash{})
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	if len(events) != 2 {
 		t.Fatalf("expected a mint and a transfer, actual %d events", len(events))
 	}

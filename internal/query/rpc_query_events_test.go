@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -20,7 +21,7 @@ func (n *testNode) queryAllEvents(request rpc.QueryEventsRequest) (ids []string,
 	for request.Limit = new(uint(97)); ; request = (rpc.QueryEventsRequest{Cursor: last.Cursor, Limit: request.Limit}) {
 		var err error
 		last, err = client.QueryEvents(n.t.Context(), request)
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 		for _, event := range last.Events {
 			ids = append(ids, event.ID)
 		}
@@ -36,7 +37,7 @@ func TestQueryEventsSelectsWhatGetEventsListsInBothOrders(t *testing.T) {
 	all, err := node.newRPCClient().GetEvents(t.Context(), rpc.GetEventsRequest{
 		StartLedger: 170, Pagination: &rpc.PaginationOptions{Limit: 10_000},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sample := all.Events[slices.IndexFunc(all.Events, func(event rpc.EventInfo) bool { return len(event.TopicXDR) == 4 })]
 	quote := func(topic string) json.RawMessage { return json.RawMessage(`"` + topic + `"`) }
 	hasRecipient := func(event rpc.EventInfo) bool {
@@ -109,7 +110,7 @@ func TestRPCGivesBothHashesOfAFeeBump(t *testing.T) {
 	node := startNode(t, nodeOptions{source: getPublicChain(t), watermark: publicWatermark})
 	for sequence := chain.Sequence(publicWatermark); ; sequence-- {
 		transactions, err := ledgerview.GetTransactions(node.GetLedger(sequence), node.NetworkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		index := slices.IndexFunc(transactions, func(transaction ledgerview.Transaction) bool { return !transaction.InnerHash.IsZero() })
 		if index < 0 {
 			continue

@@ -17,6 +17,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/ingest/ledgerbackend"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/query"
 	"ledgersync/internal/source/tip"
@@ -65,19 +66,19 @@ func TestRPCNodeInformation(t *testing.T) {
 	runOnEveryNode(t, func(t *testing.T, node *testNode) {
 		client, meta := node.newRPCClient(), node.decodeMeta(t, testWatermark)
 		health, err := client.GetHealth(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, rpc.GetHealthResponse{
 			Status: "healthy", LatestLedger: testWatermark, LatestLedgerCloseTime: meta.LedgerCloseTime(),
 			OldestLedger: 1, OldestLedgerCloseTime: node.getCloseTime(t, 1), LedgerRetentionWindow: testWatermark,
 		}, health)
 		network, err := client.GetNetwork(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, rpc.GetNetworkResponse{Passphrase: node.passphrase, ProtocolVersion: 19}, network)
 		version, err := client.GetVersionInfo(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, uint32(19), version.ProtocolVersion)
 		latest, err := client.GetLatestLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, rpc.GetLatestLedgerResponse{
 			Hash: meta.LedgerHash().HexString(), ProtocolVersion: 19, Sequence: testWatermark, LedgerCloseTime: meta.LedgerCloseTime(),
 			LedgerHeader: encodeBase64(t, meta.LedgerHeaderHistoryEntry().Header), LedgerMetadata: encodeBase64(t, meta),
@@ -89,10 +90,10 @@ func TestRPCLedgerBackendReadsAllHistory(t *testing.T) {
 	runOnEveryNode(t, func(t *testing.T, node *testNode) {
 		backend := ledgerbackend.NewRPCLedgerBackend(ledgerbackend.RPCLedgerBackendOptions{RPCServerURL: node.url + "/rpc", HttpClient: node.client, BufferSize: 70})
 		defer backend.Close()
-		requireNoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(1, testWatermark)))
+		require.NoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(1, testWatermark)))
 		for sequence := chain.Sequence(1); sequence <= testWatermark; sequence++ {
 			source, err := ingest.NewLedgerTransactionReader(t.Context(), backend, node.passphrase, uint32(sequence))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, node.GetLedger(sequence).Header, segmenttest.Encode(t, source.GetHeader()))
 			requireEqual(t, node.listTransactions(t, sequence, sequence), readAll(t, source.Read))
 		}
@@ -103,13 +104,13 @@ func TestRPCServesAsNetworkOfAnotherNode(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, nodeOptions{})
 	client, err := tip.NewClient(node.url + "/rpc")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer client.Close()
 	latest, err := client.GetLatest(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, tip.Latest{Anchor: chain.Anchor{Ledger: testWatermark, Hash: node.GetLedger(testWatermark).Hash}, Oldest: 1}, latest)
 	ledgers, err := client.GetLedgers(t.Context(), 1, testWatermark)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, testWatermark, len(ledgers))
 	for _, actual := range ledgers {
 		requireEqual(t, node.GetLedger(actual.Sequence).Transactions, actual.Transactions)
@@ -131,7 +132,7 @@ func TestRPCPagesCoverHistoryOnce(t *testing.T) {
 		pagination := &rpc.LedgerPaginationOptions{Limit: uint(test.limit)}
 		for start, isDone := uint32(1), false; !isDone; start = 0 {
 			page, err := client.GetTransactions(t.Context(), rpc.GetTransactionsRequest{StartLedger: start, Pagination: pagination})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, actual := range page.Transactions {
 				actual.Events = rpc.Events{} // compared in TestEventsAgreeWithTransactionsAndFilters
 				requireEqual(t, rpc.TransactionInfo{TransactionDetails: newExpectedDetails(t, remaining[0]), LedgerCloseTime: remaining[0].Ledger.LedgerCloseTime()}, actual)
@@ -145,7 +146,7 @@ func TestRPCPagesCoverHistoryOnce(t *testing.T) {
 		pagination.Cursor = ""
 		for start, sequence := uint32(1), chain.Sequence(1); sequence <= testWatermark; start = 0 {
 			page, err := client.GetLedgers(t.Context(), rpc.GetLedgersRequest{StartLedger: start, Pagination: pagination})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, actual := range page.Ledgers {
 				meta := node.decodeMeta(t, sequence)
 				requireEqual(t, rpc.LedgerInfo{
@@ -158,7 +159,7 @@ func TestRPCPagesCoverHistoryOnce(t *testing.T) {
 			pagination.Cursor = page.Cursor
 		}
 		page, err := client.GetLedgers(t.Context(), rpc.GetLedgersRequest{Pagination: pagination})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, []any{0, pagination.Cursor}, []any{len(page.Ledgers), page.Cursor})
 	}
 }
@@ -175,7 +176,7 @@ func TestRPCGetTransaction(t *testing.T) {
 				expected.TransactionDetails, expected.LedgerCloseTime = rpc.TransactionDetails{Status: rpc.TransactionStatusNotFound, TransactionHash: expected.TransactionHash}, 0
 			}
 			actual, err := client.GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: expected.TransactionHash})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			actual.Events = rpc.Events{} // compared in TestEventsAgreeWithTransactionsAndFilters
 			requireEqual(t, expected, actual)
 		}
@@ -198,7 +199,7 @@ func TestRPCGetLedgerEntries(t *testing.T) {
 				}
 			}
 			actual, err := node.newRPCClient().GetLedgerEntries(t.Context(), rpc.GetLedgerEntriesRequest{Keys: keys})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, expected, actual)
 		}
 	})

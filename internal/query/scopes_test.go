@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/query"
 	"ledgersync/internal/query/access"
 )
@@ -14,7 +16,7 @@ import (
 // newGuard returns a guard whose token file has content.
 func newGuard(t *testing.T, content string) access.Guard {
 	tokens, err := access.ParseTokens([]byte(content), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return access.Guard{GetTokens: func() *access.Tokens { return tokens }}
 }
 

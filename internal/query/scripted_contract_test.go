@@ -6,6 +6,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/amount"
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/storage/segment/segmenttest"
 )
@@ -13,7 +14,7 @@ import (
 // newTransferEvent returns the event with which the contract of asset transfers 500 units.
 func (c *scriptedChain) newTransferEvent(asset xdr.Asset, from, to xdr.ScAddress) xdr.ContractEvent {
 	contractID, err := asset.ContractID(c.passphrase)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return xdr.ContractEvent{ContractId: new(xdr.ContractId(contractID)), Type: xdr.ContractEventTypeContract, Body: xdr.ContractEventBody{V0: &xdr.ContractEventV0{
 		Topics: []xdr.ScVal{
 			{Type: xdr.ScValTypeScvSymbol, Sym: new(xdr.ScSymbol("transfer"))}, {Type: xdr.ScValTypeScvAddress, Address: &from},
@@ -38,7 +39,7 @@ func (c *scriptedChain) finishWithInvocation(call *xdr.InvokeContractArgs, event
 		}}}},
 	}}}
 	hash, err := network.HashTransactionInEnvelope(envelope, c.passphrase)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	preimage := xdr.InvokeHostFunctionSuccessPreImage{ReturnValue: xdr.ScVal{Type: xdr.ScValTypeScvVoid}, Events: events}
 	successHash := xdr.Hash(sha256.Sum256(segmenttest.Encode(c.t, preimage)))
 	result := xdr.TransactionResultPair{TransactionHash: hash, Result: xdr.TransactionResult{Result: xdr.TransactionResultResult{Results: &[]xdr.OperationResult{

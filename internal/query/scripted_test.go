@@ -9,6 +9,7 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/txnbuild"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay"
@@ -35,7 +36,7 @@ func newScriptedChain(t *testing.T) *scriptedChain { return newScriptedChainAtPr
 func newScriptedChainAtProtocol(t *testing.T, protocolVersion uint32) *scriptedChain {
 	c := &scriptedChain{testChain: testChain{passphrase: t.Name()}, t: t}
 	producer, genesis, err := replay.NewProducer(replay.Options{Passphrase: c.passphrase})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(producer.Close)
 	c.producer, c.Engine, c.Ledgers = producer, engine.NameReplay, []chain.Ledger{genesis}
 	c.NetworkID, c.Snapshots = archive.ComputeNetworkID(c.passphrase), map[chain.Sequence]*chain.Snapshot{}
@@ -47,7 +48,7 @@ func newScriptedChainAtProtocol(t *testing.T, protocolVersion uint32) *scriptedC
 func (c *scriptedChain) closeProposal(proposal replay.Proposal) chain.Sequence {
 	proposal.CloseTime = 5 * uint64(len(c.Ledgers))
 	ledger, snapshot, err := c.producer.CloseLedger(c.t.Context(), proposal)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	if c.Ledgers = append(c.Ledgers, ledger); snapshot != nil {
 		c.Snapshots[ledger.Sequence] = snapshot
 	}
@@ -56,7 +57,7 @@ func (c *scriptedChain) closeProposal(proposal replay.Proposal) chain.Sequence {
 
 func (c *scriptedChain) closeLedger(envelope xdr.TransactionEnvelope) chain.Sequence {
 	transaction, err := replay.ParseTransaction(c.NetworkID, segmenttest.Encode(c.t, envelope))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return c.closeProposal(replay.Proposal{Transactions: []*replay.Transaction{transaction}})
 }
 
@@ -67,9 +68,9 @@ func (c *scriptedChain) finishSegment() {
 
 func (c *scriptedChain) buildTransaction(source *keypair.Full, operations ...txnbuild.Operation) *txnbuild.Transaction {
 	encoded, err := c.producer.GetEntry(encodeAccountKey(c.t, source.Address()))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	var entry xdr.LedgerEntry
-	requireNoError(c.t, xdr.SafeUnmarshal(encoded, &entry))
+	require.NoError(c.t, xdr.SafeUnmarshal(encoded, &entry))
 	return c.signTransaction(source, int64(entry.Data.Account.SeqNum)+1, operations...)
 }
 
@@ -78,9 +79,9 @@ func (c *scriptedChain) signTransaction(source *keypair.Full, sequenceNumber int
 		SourceAccount: new(txnbuild.NewSimpleAccount(source.Address(), sequenceNumber)), Operations: operations, Memo: c.memo,
 		BaseFee: txnbuild.MinBaseFee, Preconditions: txnbuild.Preconditions{TimeBounds: txnbuild.NewInfiniteTimeout()},
 	})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	transaction, err = transaction.Sign(c.passphrase, source)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return transaction
 }
 
@@ -161,9 +162,9 @@ func TestInnerHashNamesItsFirstUseOnEveryStore(t *testing.T) {
 	var firstLedgers []chain.Sequence
 	wrapAndClose := func(inner *txnbuild.Transaction, segment int) chain.Sequence {
 		wrapper, err := txnbuild.NewFeeBumpTransaction(txnbuild.FeeBumpTransactionParams{Inner: inner, FeeAccount: root.Address(), BaseFee: int64(200 + segment)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		wrapper, err = wrapper.Sign(c.passphrase, root)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return c.closeLedger(wrapper.ToXDR())
 	}
 	for segment := range scriptedSegmentCount {
@@ -187,12 +188,12 @@ func TestInnerHashNamesItsFirstUseOnEveryStore(t *testing.T) {
 			node.getJSON("/v1/transactions/"+hash, &actual)
 			requireEqual(t, expected, actual)
 			reply, err := client.GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: hash})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, expected.Envelope, reply.EnvelopeXDR)
 		}
 		for index, inner := range applied {
 			hash, err := inner.HashHex(c.passphrase)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for range 8 { // each request may reach another store
 				requireTransaction(hash, firstLedgers[index])
 			}

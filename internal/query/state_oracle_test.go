@@ -16,6 +16,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/processors/token_transfer"
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
@@ -68,9 +69,9 @@ func (o *stateOracle) advanceTo(last chain.Sequence) {
 		o.entries.applyChanges(o.t, o.source.listChanges(o.t, o.ledger+1))
 		var meta xdr.LedgerCloseMeta // The processor tells the form of an event from the version of its meta.
 		coreMeta, err := ledgermeta.ConvertToCoreForm(o.source.GetLedger(o.ledger + 1).Meta)
-		requireNoError(o.t, errors.Join(err, meta.UnmarshalBinary(coreMeta)))
+		require.NoError(o.t, errors.Join(err, meta.UnmarshalBinary(coreMeta)))
 		events, err := processor.EventsFromLedger(meta)
-		requireNoError(o.t, err)
+		require.NoError(o.t, err)
 		for _, event := range events {
 			if event.GetAsset().GetIssuedAsset() == nil || event.GetTransfer() != nil {
 				continue
@@ -294,7 +295,7 @@ func (c *stateCheck) listOwnedLines() map[string][]string {
 		case data.ClaimableBalance != nil:
 			balance := data.ClaimableBalance
 			id, err := xdr.MarshalHex(balance.BalanceId)
-			requireNoError(c.t, err)
+			require.NoError(c.t, err)
 			for _, claimant := range balance.Claimants {
 				add(claimant.V0.Destination, "claimable_balances", id, balance.BalanceId.MustEncodeToStrkey(), formatAsset(balance.Asset),
 					amount.String(balance.Amount))
@@ -341,7 +342,7 @@ func (c *stateCheck) requireOwnedEntries() {
 func (c *stateCheck) requireEntries() {
 	for keyIndex, key := range slices.Sorted(maps.Keys(c.entries)) {
 		var ledgerKey xdr.LedgerKey
-		requireNoError(c.t, xdr.SafeUnmarshalBase64(key, &ledgerKey))
+		require.NoError(c.t, xdr.SafeUnmarshalBase64(key, &ledgerKey))
 		entry := c.entries[key]
 		if entry != nil && entry.Data.Account != nil && (len(entry.Data.Account.Signers) > 0 || keyIndex%16 == 0) {
 			c.requireSigners(entry.Data.Account)
@@ -362,7 +363,7 @@ func (c *stateCheck) requireEntries() {
 			c.t.Fatalf("entry %s at ledger %d: expected %v, actual %+v", key, c.ledger, entry, reply)
 		} else if reply.Exists {
 			var actual xdr.LedgerEntry
-			requireNoError(c.t, xdr.SafeUnmarshalBase64(reply.Entry, &actual))
+			require.NoError(c.t, xdr.SafeUnmarshalBase64(reply.Entry, &actual))
 			c.requireLines("entries", key, []string{encodeBase64(c.t, entry.Data)}, []string{encodeBase64(c.t, actual.Data)})
 		}
 	}

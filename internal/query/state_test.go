@@ -14,6 +14,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay"
@@ -37,7 +38,7 @@ func startContractNode(t *testing.T, options nodeOptions) *testNode {
 		contractChain.testChain = generateChainFrom(t, generatortest.NewContractParameters(703, 10))
 		for index := 1; index < len(contractChain.Ledgers); index++ { // The generator emits the meta of stellar-core.
 			canonical, err := ledgermeta.Canonicalize(contractChain.Ledgers[index].Meta)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			contractChain.Ledgers[index].Meta = canonical.Meta
 		}
 	})
@@ -198,7 +199,7 @@ func TestPastStateOfTheChainsOfStellarCore(t *testing.T) {
 	const passphrase, last = "Core Oracle Network ; oracle-all", 959
 	recorded := laketest.ReplayArchive(t, filepath.Join(testutil.GetReferenceDirectory(t), "core-chains/all/archive"), passphrase)
 	producer, genesis, err := replay.NewProducer(replay.Options{Passphrase: passphrase})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	producer.Close()
 	source := &testChain{passphrase: passphrase}
 	source.Engine, source.NetworkID = engine.NameReplay, archive.ComputeNetworkID(passphrase)
@@ -221,7 +222,7 @@ func linkRecordedChain(t *testing.T, recorded *laketest.Chain) *testChain {
 	var meta xdr.LedgerCloseMeta
 	for _, ledger := range slices.Insert(recorded.Ledgers, 0, recorded.Ledgers[0]) { // The first copy stands for genesis.
 		meta = xdr.LedgerCloseMeta{}
-		if requireNoError(t, meta.UnmarshalBinary(ledger.Meta)); meta.V2 == nil || len(recorded.Ledgers) > int(segmentSize)-3 {
+		if require.NoError(t, meta.UnmarshalBinary(ledger.Meta)); meta.V2 == nil || len(recorded.Ledgers) > int(segmentSize)-3 {
 			return nil
 		}
 		linked.appendLinkedLedger(t, meta.V2)
@@ -303,7 +304,7 @@ func TestAssetIsAlsoNamedByItsContract(t *testing.T) {
 	held := findHolding(t, node.testChain, "contracts")
 	code, issuer, _ := strings.Cut(held.asset, ":")
 	contractID, err := xdr.MustNewCreditAsset(code, issuer).ContractID(node.passphrase)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, format := range []string{
 		"/v1/assets/%s/supply", "/v1/assets/%s/holders?limit=10000", "/v1/accounts/" + held.holder + "/statement?asset=%s",
 		"/v1/accounts/" + issuer + "/statement?asset=%s", "/v1/contracts/" + held.holder + "/balances/%s",

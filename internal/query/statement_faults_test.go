@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/report"
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/chain"
@@ -55,7 +57,7 @@ func TestStatementIsNeverSilentlyShort(t *testing.T) {
 
 	backend.failureCount.Store(1)
 	response, err := node.client.Get(node.url + path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if part, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) || len(part) == 0 {
 		t.Fatalf("expected a broken connection after the start, actual %d of %d bytes and error %v", len(part), len(expected), err)
@@ -63,7 +65,7 @@ func TestStatementIsNeverSilentlyShort(t *testing.T) {
 
 	backend.failureCount.Store(2)
 	client, err := nodeclient.New(node.url, "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer client.Close()
 	var resumed bytes.Buffer
 	if _, err := report.WriteStatement(t.Context(), client, account, url.Values{}, &resumed); err != nil || !bytes.Equal(resumed.Bytes(), expected) {

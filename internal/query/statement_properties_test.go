@@ -16,6 +16,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -48,7 +49,7 @@ func (n *testNode) requireFiltersSelectRows(account string, whole []statementRow
 			address, parameters := account, column+"="+url.QueryEscape(value)
 			if id, _ := strconv.ParseUint(value, 10, 64); column == "muxed_id" {
 				muxed, err := xdr.MuxedAccountFromAccountId(account, id)
-				requireNoError(n.t, err)
+				require.NoError(n.t, err)
 				address, parameters = muxed.Address(), ""
 			}
 			actual := n.readStatementPages(address, fmt.Sprint(parameters, "&limit=", 1+len(expected)/3))
@@ -123,7 +124,7 @@ type randomTraffic struct {
 
 func (r *randomTraffic) newOperation(operationType xdr.OperationType, value any) xdr.Operation {
 	body, err := xdr.NewOperationBody(operationType, value)
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	return xdr.Operation{Body: body}
 }
 
@@ -166,8 +167,8 @@ func (r *randomTraffic) generateOperation(source *keypair.Full) xdr.Operation {
 func (r *randomTraffic) findAccount(account *keypair.Full) *xdr.AccountEntry {
 	encoded, err := r.producer.GetEntry(encodeAccountKey(r.t, account.Address()))
 	var entry xdr.LedgerEntry
-	if requireNoError(r.t, err); encoded != nil {
-		requireNoError(r.t, xdr.SafeUnmarshal(encoded, &entry))
+	if require.NoError(r.t, err); encoded != nil {
+		require.NoError(r.t, xdr.SafeUnmarshal(encoded, &entry))
 	}
 	return entry.Data.Account
 }
@@ -185,12 +186,12 @@ func (r *randomTraffic) generateTransaction(source *keypair.Full, operations ...
 		signatures = &envelope.V1.Signatures
 	}
 	hash, err := network.HashTransactionInEnvelope(envelope, r.passphrase)
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	signature, err := source.SignDecorated(hash[:])
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	*signatures = append(*signatures, signature)
 	transaction, err := replay.ParseTransaction(r.NetworkID, segmenttest.Encode(r.t, envelope))
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	return transaction
 }
 

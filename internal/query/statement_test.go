@@ -18,6 +18,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/amount"
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/chain"
@@ -219,7 +220,7 @@ func TestStatementPagesAndFiltersSelectRowsOfTheWhole(t *testing.T) {
 				address, parameters, value := account, ledgers, whole[index][column]
 				if id, _ := strconv.ParseUint(value, 10, 64); column == "muxed_id" {
 					muxed, err := xdr.MuxedAccountFromAccountId(account, id)
-					requireNoError(t, err)
+					require.NoError(t, err)
 					address = muxed.Address()
 				} else if column != "" {
 					parameters += "&" + column + "=" + url.QueryEscape(value)
@@ -268,12 +269,12 @@ func (b *assetBalance) formatAsset() string {
 
 func (n *testNode) postBalances(request any) (reply balancesReply) {
 	body, err := json.Marshal(request)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	response := n.sendRequest(http.MethodPost, "/v1/balances", string(body), "Content-Type", "application/json")
 	if response.statusCode != http.StatusOK {
 		n.t.Fatalf("POST /v1/balances: status %d: %s", response.statusCode, response.body)
 	}
-	requireNoError(n.t, json.Unmarshal(response.body, &reply))
+	require.NoError(n.t, json.Unmarshal(response.body, &reply))
 	return reply
 }
 

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/report"
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/archive"
@@ -22,15 +24,15 @@ import (
 // sendHTTP10Request returns the reply to a GET over HTTP/1.0, and its body.
 func sendHTTP10Request(t *testing.T, serverURL, path string) (http.Header, []byte) {
 	connection, err := net.Dial("tcp", strings.TrimPrefix(serverURL, "http://"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	_, err = fmt.Fprintf(connection, "GET %s HTTP/1.0\r\n\r\n", path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.Header, body
 }
 
@@ -77,7 +79,7 @@ func TestPagesAdvanceWhenEachLedgerExceedsTheRequestTimeout(t *testing.T) {
 	t.Parallel()
 	fast := startNode(t, nodeOptions{})
 	slow := startNode(t, nodeOptions{Options: query.Options{RequestTimeout: time.Nanosecond}, wrapBackend: func(store query.Backend) query.Backend {
-		requireNoError(t, store.CheckSynced(t.Context(), testWatermark)) // so that no request waits for the leader
+		require.NoError(t, store.CheckSynced(t.Context(), testWatermark)) // so that no request waits for the leader
 		return store
 	}})
 	const ledgers = "from=150&to=200"

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/amount"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/storage/index"
 )
@@ -131,7 +132,7 @@ func TestContractBalanceHas128BitsAndOnlyAnAssetsContractWritesIt(t *testing.T) 
 	c, _, issuer := newHolderChain(t)
 	asset, wallet, impostorID := "EUR:"+issuer.Address(), newContractValue(xdr.ContractId{1}), xdr.ContractId{2}
 	assetID, err := xdr.MustNewCreditAsset("EUR", issuer.Address()).ContractID(c.passphrase)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	balanceKey := xdr.ScVal{Type: xdr.ScValTypeScvVec, Vec: new(&xdr.ScVec{newSymbolValue("Balance"), wallet})}
 	balance := newMapValue(newField("amount", newAmountValue(1, 5)), newField("authorized", xdr.ScVal{B: new(true)}))
 	for _, contractID := range []xdr.ContractId{assetID, impostorID} {
@@ -227,6 +228,6 @@ func getContractOfAsset(t *testing.T, source *testChain, name string) string {
 		return name
 	}
 	contractID, err := asset.ContractID(source.passphrase)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return formatContract(contractID)
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -25,13 +27,6 @@ const (
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	os.Exit(m.Run())
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // listReceipts returns count receipts. Those from forkIndex on have other content than with a higher forkIndex.
@@ -100,8 +95,8 @@ func (l *testLeader) runSession(replica *Replica) (commandCount int) {
 
 func newOptions(t *testing.T, contents Contents) Options {
 	options := Options{FS: memfs.New(), Directory: testDirectory, NodeID: "node", IsCoordinator: true}
-	requireNoError(t, options.FS.MkdirAll(testDirectory))
-	requireNoError(t, Import(options, contents))
+	require.NoError(t, options.FS.MkdirAll(testDirectory))
+	require.NoError(t, Import(options, contents))
 	return options
 }
 
@@ -207,9 +202,9 @@ func TestDamagedOrForeignFileIsNeverServedAndIsReplaced(t *testing.T) {
 		"flipped bit": func(options *Options) {
 			path := filepath.Join(testDirectory, receiptLogName)
 			content, err := vfs.ReadFile(options.FS, path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			content[len(content)/2] ^= 1
-			requireNoError(t, vfs.WriteFile(options.FS, path, content))
+			require.NoError(t, vfs.WriteFile(options.FS, path, content))
 		},
 		"another node": func(options *Options) { options.NodeID = "other" },
 	} {

@@ -20,6 +20,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/platform/dial"
 	"ledgersync/internal/platform/memnet"
@@ -44,7 +46,7 @@ const (
 var (
 	testIdentity = protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: segmentSize}
 
-	requireNoError = segmenttest.RequireNoError
+	requireNoError = require.NoError
 )
 
 func TestMain(m *testing.M) {

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -54,7 +56,7 @@ func TestProbeAsksANetworkWhoseWindowHasGrown(t *testing.T) {
 	replaceNetwork := func(retentionLedgers int) {
 		f.startNetwork(retentionLedgers)
 		parsed, err := url.Parse(f.settings.NetworkURLs[0])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		target.Store(parsed)
 	}
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target.Load()) }})

@@ -21,6 +21,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
@@ -37,13 +39,6 @@ const (
 	testTimeout     = time.Minute
 	testSegmentSize = 128
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireEqual[T any](t testing.TB, name string, expected, actual T) {
 	t.Helper()
@@ -162,14 +157,14 @@ type fixture struct {
 func newFixture(t *testing.T, ledgers chain.Sequence) *fixture {
 	t.Parallel()
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f := &fixture{
 		t: t, chain: generatortest.Generate(t, ledgers, 2), memory: newMemoryPlan(MinMemoryBytes, 1), fs: vfs.OS{},
 		options:  Options{Name: "worker-0", Directory: t.TempDir(), Credentials: credentials},
 		commands: make(chan *protocol.WorkerCommand, 16),
 	}
 	f.anchors, err = archive.LoadAnchors(f.chain.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	mirror := httptest.NewServer(http.HandlerFunc(f.serveArchive))
 	t.Cleanup(mirror.Close)
 	f.settings = protocol.Settings{
@@ -186,7 +181,7 @@ func newFixture(t *testing.T, ledgers chain.Sequence) *fixture {
 
 func (f *fixture) serve(handler http.Handler) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	f.t.Cleanup(cancel)
 	credentials := f.options.Credentials
@@ -215,7 +210,7 @@ func (f *fixture) serveArchive(writer http.ResponseWriter, request *http.Request
 // removeFile makes the mirror answer 404 for a file.
 func (f *fixture) removeFile(category archive.Category, checkpoint chain.Sequence) (path string) {
 	path = archive.GetCheckpointPath(category, checkpoint)
-	requireNoError(f.t, os.Remove(filepath.Join(f.chain.ArchiveDirectory, path)))
+	require.NoError(f.t, os.Remove(filepath.Join(f.chain.ArchiveDirectory, path)))
 	return path
 }
 
@@ -273,7 +268,7 @@ func (f *fixture) serveSession(ctx context.Context, stream transport.Stream[prot
 
 func (f *fixture) startWorker() {
 	w, err := newWorker(f.options, f.memory, f.fs)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	var ctx context.Context
 	ctx, f.stopWorker = context.WithCancel(context.Background())
 	f.workerDone = make(chan error, 1)
@@ -283,7 +278,7 @@ func (f *fixture) startWorker() {
 	}()
 	f.t.Cleanup(func() {
 		f.stopWorker()
-		requireNoError(f.t, <-f.workerDone)
+		require.NoError(f.t, <-f.workerDone)
 		for name, budget := range map[string]*byteBudget{
 			"input": f.memory.input, "batches": f.memory.batches, "spool": f.memory.spool, "workingSets": f.memory.workingSets,
 			"followerInput": f.memory.followerInput, "followerBatches": f.memory.followerBatches, "preparedInput": f.memory.preparedInput,

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -21,7 +23,7 @@ import (
 
 func (f *fixture) startNetwork(retentionLedgers int) *network.Network {
 	live, err := network.Open(f.t.Context(), network.Options{Directory: f.chain.Directory, RetentionLedgers: retentionLedgers})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(live.Close)
 	server := httptest.NewServer(live)
 	f.t.Cleanup(server.Close)
@@ -45,7 +47,7 @@ func TestFollowerUploadsShortSegmentsAndThenTheFullOne(t *testing.T) {
 	id := f.assignFollow(256)
 	f.waitForUploaded(id, 381)
 	for ledger := chain.Sequence(382); ledger <= 385; ledger++ {
-		requireNoError(t, live.CloseLedger(t.Context()))
+		require.NoError(t, live.CloseLedger(t.Context()))
 		f.waitForUploaded(id, ledger)
 	}
 	requireEqual(t, "segments", makeRanges(256, 381, 256, 383, 382, 382, 383, 383, 384, 384, 385, 385), f.stores[0].listRanges())
@@ -98,7 +100,7 @@ func TestLedgersThatCloseTogetherAreSeparateShortSegments(t *testing.T) {
 	pause.Lock()
 	err := errors.Join(live.CloseLedger(t.Context()), live.CloseLedger(t.Context()), live.CloseLedger(t.Context()))
 	pause.Unlock()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.waitForUploaded(id, 303)
 	requireEqual(t, "segments", makeRanges(256, 300, 301, 301, 302, 302, 303, 303), f.stores[0].listRanges())
 }
@@ -191,7 +193,7 @@ func TestFollowerWhoseUploadsFailShowsNoProgress(t *testing.T) {
 	f.waitForProblem(protocol.PartyCluster)
 	var counts []uint64
 	for ledger := chain.Sequence(301); ledger <= 302; ledger++ {
-		requireNoError(t, live.CloseLedger(t.Context()))
+		require.NoError(t, live.CloseLedger(t.Context()))
 		f.waitForProgress(id, func(progress protocol.LeaseProgress) bool {
 			if progress.Replayed == ledger {
 				counts = append(counts, progress.Activity)

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
@@ -37,9 +39,9 @@ func newOutageFixture(t *testing.T, transientTimeout time.Duration) *outageFixtu
 		return true
 	}
 	w, err := newWorker(base.options, base.memory, base.fs)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n, err := newNode(w, &base.settings)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(n.close)
 	f.lease = &lease{worker: w, node: n, ctx: t.Context()}
 	for _, name := range []string{"a", "b"} {
@@ -67,7 +69,7 @@ func (f *outageFixture) loadBucket() error {
 func TestSecondStoreAnswersIfTheFirstCannotReachTheMirrors(t *testing.T) {
 	f := newOutageFixture(t, time.Hour)
 	f.canFetch[1].Store(true)
-	requireNoError(t, f.loadBucket())
+	require.NoError(t, f.loadBucket())
 	requireEqual(t, "failures", 1, f.failureCount.Load())
 }
 
@@ -80,7 +82,7 @@ func TestLookupOutlastsAnOutageOfTheMirrors(t *testing.T) {
 	}
 	f.canFetch[0].Store(true)
 	f.isMirrorUp.Store(true)
-	requireNoError(t, <-result)
+	require.NoError(t, <-result)
 	requireEqual(t, "problems after the outage", 0, len(f.lease.worker.problems.listProblems()))
 }
 

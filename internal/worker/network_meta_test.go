@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -62,7 +63,7 @@ func TestLakeOutageInTheUpgradeCheckpointFailsTheReadOfTheInput(t *testing.T) {
 	f := newFixture(t, 63)
 	f.chain = generatortest.GenerateFrom(t, generatortest.NewContractParameters(127, 1))
 	anchors, err := archive.LoadAnchors(f.chain.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	lake := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		response.WriteHeader(http.StatusServiceUnavailable)
 	}))

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
@@ -43,10 +45,10 @@ type raceFixture struct {
 // newRaceFixture returns a store for each of bytesPerSecond, the rate of its copy. zones, unless empty, has a letter for each.
 func newRaceFixture(t *bubble.T, bytesPerSecond []float64, zones string) *raceFixture {
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options := Options{Name: "worker-0", Directory: t.TempDir(), Credentials: credentials.WithDialer(t.Dial), Coordinators: []string{"x:1"}}
 	w, err := newWorker(options, newMemoryPlan(MinMemoryBytes, 1), vfs.OS{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(w.leaseGroup.Wait)
 	f := &raceFixture{startTime: time.Now(), ranks: map[string]int{}, copyStartTimes: map[int]time.Time{}, isAsked: map[int]bool{}}
 	f.lease = &lease{worker: w, node: &node{identity: protocol.Identity{SegmentSize: testSegmentSize}}, ctx: t.Context()}
@@ -143,7 +145,7 @@ func TestLaggingCopyOfAnObjectIsReplacedByAFasterOne(t *testing.T) {
 					t.Errorf("expected the replicas within %v, actual %v", test.maxDuration, duration)
 				}
 				_, err := bucket.query(f.lease, nil) // The writer of the segment waits for the size.
-				requireNoError(t, err)
+				require.NoError(t, err)
 				u := &replicaUpload{lease: f.lease, preferred: waitForObjects(t.Context(), []*remoteBucket{bucket})}
 				var ranks []int
 				for _, store := range u.chooseStores(t.Context(), u.listGroups) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/protocol"
@@ -55,7 +57,7 @@ func TestPollerSkipsNothingWhileEveryPageIsRefused(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	client, err := tip.NewClient(server.URL)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	p := &poller{lease: &lease{node: &node{}, worker: &worker{}}, failingSince: time.Now().Add(-2 * belowWindowRetryTimeout)}
 	p.lease.node.network.Store(client)

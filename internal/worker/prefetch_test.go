@@ -3,6 +3,8 @@ package worker
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -16,7 +18,7 @@ func TestLargeCheckpointKeepsItsReservationUntilTheNextIsNeeded(t *testing.T) {
 		close(fetched.done)
 		input := &prefetcher{lease: &lease{worker: &worker{memory: memory}}, budget: memory.input, window: []*prefetchedCheckpoint{fetched}}
 		_, err := input.takeCheckpoint(127)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		mayFetchAhead := memory.input.tryReserveBytes(1)
 		if requireEqual(t, "the next checkpoint may be fetched", expected, mayFetchAhead); mayFetchAhead {
 			memory.input.releaseBytes(1)

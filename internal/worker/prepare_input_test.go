@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -18,13 +20,13 @@ func TestWaitingChunkPreparesItsInputWithinTheBudget(t *testing.T) {
 			f := newFixture(t, checkpointCount*chain.CheckpointLedgers-1)
 			f.memory.preparedInput = newByteBudget(test.budgetBytes)
 			w, err := newWorker(f.options, f.memory, f.fs)
-			requireNoError(t, err)
-			requireNoError(t, w.applySettings(&f.settings))
+			require.NoError(t, err)
+			require.NoError(t, w.applySettings(&f.settings))
 			defer w.node.close()
 			ledgers := chain.Range{First: 1, Last: checkpointCount*chain.CheckpointLedgers - 1}
 			l := newLease(t.Context(), w, protocol.Lease{Kind: protocol.LeaseReplay, Range: ledgers})
 			_, anchors, err := splitAnchors(ledgers, f.anchors)
-			requireNoError(t, err)
+			require.NoError(t, err)
 
 			input := startPrefetcher(l, anchors, f.memory.input)
 			l.storeWaitCount.Add(1)
@@ -32,7 +34,7 @@ func TestWaitingChunkPreparesItsInputWithinTheBudget(t *testing.T) {
 			requireEqual(t, "announced checkpoints stay within the window", true, len(slices.Collect(input.iterateReady)) <= initialWindow)
 			for index := range checkpointCount / 2 {
 				taken, err := input.takeCheckpoint(ledgers.Last)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				isPrepared := slices.ContainsFunc(taken, func(ledger chain.Ledger) bool { return len(ledger.VerifiedSignatures) > 0 })
 				requireEqual(t, "the checkpoint is prepared", index < test.expectedCount, isPrepared)
 			}

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
@@ -31,7 +33,7 @@ func newOldProtocolFixture(t *testing.T) (f *fixture) {
 	f.settings.Identity.Passphrase = f.chain.Manifest.Passphrase
 	var err error
 	f.anchors, err = archive.LoadAnchors(f.chain.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return f
 }
 
@@ -50,9 +52,9 @@ func acceptEveryLedger(chain.Sequence) bool { return true }
 
 func (f *fixture) readState(checkpoint chain.Sequence) *archive.State {
 	data, err := os.ReadFile(filepath.Join(f.chain.ArchiveDirectory, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	state, err := archive.ParseState(data)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return state
 }
 

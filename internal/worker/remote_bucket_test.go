@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
@@ -40,7 +42,7 @@ type lookupFixture struct {
 
 func newLookupFixture(t *bubble.T) *lookupFixture {
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options := Options{
 		Name:         "worker-0",
 		Directory:    t.TempDir(),
@@ -48,7 +50,7 @@ func newLookupFixture(t *bubble.T) *lookupFixture {
 		Coordinators: []string{"unused:1"},
 	}
 	w, err := newWorker(options, newMemoryPlan(MinMemoryBytes, 1), vfs.OS{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(w.leaseGroup.Wait)
 	f := &lookupFixture{t: t, bucket: &remoteBucket{}, isLoaded: make(chan struct{})}
 	f.lease = &lease{worker: w, node: &node{identity: protocol.Identity{SegmentSize: testSegmentSize}}, ctx: t.Context()}
@@ -126,7 +128,7 @@ func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.
 
 func (f *lookupFixture) getAnswer() string {
 	answer, err := f.bucket.query(f.lease, make([]byte, 8))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return string(answer)
 }
 
@@ -193,7 +195,7 @@ func TestEachBucketIsAskedIfAMergedQueryFails(t *testing.T) {
 		for failsMerges, expected := range map[bool]string{false: "first", true: "first first"} {
 			f.failsMerges.Store(failsMerges)
 			answers, err := remoteParts{f.bucket, f.bucket}.queryMerged(f.lease, make([]byte, 8))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "answers", expected, string(bytes.Join(answers, []byte(" "))))
 		}
 	})

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/protocol"
 )
@@ -12,12 +14,12 @@ import (
 func TestRejectedFileIsReportedAtOnce(t *testing.T) {
 	f := newFixture(t, 63)
 	w, err := newWorker(f.options, f.memory, f.fs)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	w.leaseContext = t.Context()
 	w.node, err = newNode(w, &f.settings)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer w.node.close()
-	requireNoError(t, w.node.applySettings(&f.settings))
+	require.NoError(t, w.node.applySettings(&f.settings))
 
 	r := reporter{worker: w, mirrorStatsTime: time.Now().Add(time.Hour)} // so that mirrorStatsInterval never elapses
 	requireEqual(t, "mirrors before the rejection", 0, len(r.makeReport().Mirrors))
@@ -32,7 +34,7 @@ func TestRejectedFileIsReportedAtOnce(t *testing.T) {
 func TestLocalErrorIsRepeatedToTheNextLeader(t *testing.T) {
 	f := newFixture(t, 63)
 	w, err := newWorker(f.options, f.memory, f.fs)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	w.leaseContext = t.Context()
 	w.recordResult(protocol.LeaseResult{Outcome: protocol.OutcomeLocalError, Message: "input/output error"})
 	w.results = nil // They were sent to a leader that was cut off.

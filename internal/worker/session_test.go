@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -37,7 +39,7 @@ func TestNewSessionRestatesLeases(t *testing.T) {
 func TestCancelledLeaseUploadsNothingMore(t *testing.T) {
 	f, id, _ := startHeldLease(t)
 	f.commands <- &protocol.WorkerCommand{Cancel: []protocol.LeaseID{id}, NoWorkLeft: true}
-	requireNoError(t, <-f.workerDone)
+	require.NoError(t, <-f.workerDone)
 	report := f.waitForReport("the worker leaves", func(report *protocol.WorkerReport) bool { return report.Leaving })
 	requireEqual(t, "leases and results", 0, len(report.Leases)+len(report.Results))
 	requireEqual(t, "segments", makeRanges(1, 127), f.stores[0].listRanges())
@@ -48,7 +50,7 @@ func TestBusyWorkerStaysUntilItIsStopped(t *testing.T) {
 	f.commands <- &protocol.WorkerCommand{NoWorkLeft: true}
 	f.waitForResult(f.assignReplay(1, 127), protocol.OutcomeDone)
 	f.stopWorker()
-	requireNoError(t, <-f.workerDone)
+	require.NoError(t, <-f.workerDone)
 	report := f.waitForReport("the worker leaves", func(report *protocol.WorkerReport) bool { return report.Leaving })
 	requireEqual(t, "lease handed back", id, report.Leases[0].ID)
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -53,8 +55,8 @@ func requireTipPassesStoredMerge(t *testing.T, bucketBytes, budgetBytes int64) {
 	buckets[slices.IndexFunc(buckets, func(bucket chain.Bucket) bool { return bucket.Hash() == largest.Hash() })] = blockingBucket{largest.(segmenttest.Bucket), isReleased, bucketBytes}
 
 	w, err := newWorker(f.options, f.memory, f.fs)
-	requireNoError(t, err)
-	requireNoError(t, w.applyCommand(t.Context(), &protocol.WorkerCommand{Settings: &f.settings, Stores: f.infos}))
+	require.NoError(t, err)
+	require.NoError(t, w.applyCommand(t.Context(), &protocol.WorkerCommand{Settings: &f.settings, Stores: f.infos}))
 	defer w.node.close()
 	l := newLease(t.Context(), w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: first}})
 	sink := startSink(l, newByteBudget(budgetBytes), source.GetWriterOptions(first).Start)
@@ -68,7 +70,7 @@ func requireTipPassesStoredMerge(t *testing.T, bucketBytes, budgetBytes int64) {
 	}
 	close(isReleased)
 	sink.finish()
-	if requireNoError(t, context.Cause(l.ctx)); !slices.Contains(f.stores[0].listRanges(), full) || l.uploaded.Load() != last {
+	if require.NoError(t, context.Cause(l.ctx)); !slices.Contains(f.stores[0].listRanges(), full) || l.uploaded.Load() != last {
 		t.Fatalf("expected the full segment and progress %d, actual progress %d", last, l.uploaded.Load())
 	}
 	requireEqual(t, "the store has an object", segment.NeedsObject(bucketBytes), f.stores[0].objectCount.Load() == 1)
@@ -103,8 +105,8 @@ func TestSegmentsAfterARemoteObjectDoNotWaitForItsLoad(t *testing.T) {
 		&remoteBucket{id: segment.ObjectID{Checkpoint: checkpoint, Hash: hash}, hasShadows: true}
 
 	w, err := newWorker(f.options, f.memory, f.fs)
-	requireNoError(t, err)
-	requireNoError(t, w.applyCommand(t.Context(), &protocol.WorkerCommand{Settings: &f.settings, Stores: f.infos}))
+	require.NoError(t, err)
+	require.NoError(t, w.applyCommand(t.Context(), &protocol.WorkerCommand{Settings: &f.settings, Stores: f.infos}))
 	defer w.node.close()
 	l := newLease(t.Context(), w, protocol.Lease{Kind: protocol.LeaseReplay, Range: chain.Range{First: first, Last: last}})
 	sink := startSink(l, newByteBudget(1), source.GetWriterOptions(first).Start)
@@ -115,10 +117,10 @@ func TestSegmentsAfterARemoteObjectDoNotWaitForItsLoad(t *testing.T) {
 	requireEqual(t, "segments before the load", []chain.Range{{First: first + testSegmentSize, Last: last}}, f.stores[0].listRanges())
 	close(isLoaded)
 	sink.finish()
-	requireNoError(t, context.Cause(l.ctx))
+	require.NoError(t, context.Cause(l.ctx))
 	content := f.stores[0].takeSegments()[chain.Range{First: first, Last: first + testSegmentSize - 1}]
 	reader, err := segment.Open(bytes.NewReader(content), int64(len(content)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	info, err := reader.FindBucket(hash)
 	if err != nil || info.Storage != segment.StorageObject || info.SizeBytes != bucketBytes || l.uploaded.Load() != last {
 		t.Fatalf("expected an object of %d bytes and progress %d, actual %+v and %d, error %v", bucketBytes, last, info, l.uploaded.Load(), err)

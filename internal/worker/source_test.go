@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -15,14 +17,14 @@ func TestStateFileOfAnotherCheckpointProvesNoPublication(t *testing.T) {
 		return true
 	}
 	w, err := newWorker(f.options, f.memory, f.fs)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	w.leaseContext = t.Context()
 	w.node, err = newNode(w, &f.settings)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer w.node.close()
-	requireNoError(t, w.node.applySettings(&f.settings))
+	require.NoError(t, w.node.applySettings(&f.settings))
 
-	requireNoError(t, w.node.source.probePublication(t.Context(), chain.Anchor{Ledger: 60}))
+	require.NoError(t, w.node.source.probePublication(t.Context(), chain.Anchor{Ledger: 60}))
 	if w.node.source.probePublication(t.Context(), chain.Anchor{Ledger: 100}) == nil {
 		t.Error("expected an error for checkpoint 127, whose state file has currentLedger 63")
 	}

@@ -16,6 +16,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/wait"
@@ -48,7 +50,7 @@ func newTestSource(name string, role sourceRole, delay time.Duration, err error)
 
 func newSourceTestLease(t *testing.T) *lease {
 	pool, err := mirror.NewPool(mirror.Config{TransientTimeout: time.Minute})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	return newLease(t.Context(), &worker{node: &node{source: &source{pool: pool}}}, protocol.Lease{Kind: protocol.LeaseReplay})
 }
@@ -177,9 +179,9 @@ func TestSilentSourcesAfterTheMirrorsDelayOnlyTheFirstRead(t *testing.T) {
 // addLake adds a meta source with the ledgers of source, in directory.
 func (f *fixture) addLake(source *generatortest.Chain, directory string) {
 	const ledgersPerBatch = 10
-	requireNoError(f.t, lake.Generate(f.t.Context(), source.Manifest, directory, ledgersPerBatch, func(chain.Sequence) {}))
+	require.NoError(f.t, lake.Generate(f.t.Context(), source.Manifest, directory, ledgersPerBatch, func(chain.Sequence) {}))
 	// Without its passphrase, only the hashes can refute the lake of another chain.
-	requireNoError(f.t, lake.WriteConfig(directory, lake.NewConfig("", ledgersPerBatch)))
+	require.NoError(f.t, lake.WriteConfig(directory, lake.NewConfig("", ledgersPerBatch)))
 	f.settings.MetaSources = append(f.settings.MetaSources, protocol.MirrorConfig{URL: directory})
 }
 
@@ -300,10 +302,10 @@ func (s *fakeStore) stitchSegments(t *testing.T, last chain.Sequence) {
 	records := map[chain.Sequence][]byte{}
 	for ledgers, content := range s.takeSegments() {
 		reader, err := segment.Open(bytes.NewReader(content), int64(len(content)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for sequence := ledgers.First; sequence <= min(ledgers.Last, last); sequence++ {
 			ledger, err := reader.ReadLedger(sequence)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			records[sequence] = ledger.Meta
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/deeplevels"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -69,11 +71,11 @@ func serveLevels(loadedLevels map[byte]chan struct{}) http.HandlerFunc {
 func TestInputsAnswerUntilTheirSnapIsLoaded(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
 		credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		options := Options{Name: "worker-0", Directory: t.TempDir(), Coordinators: []string{"unused:1"}}
 		options.Credentials = credentials.WithDialer(t.Dial)
 		w, err := newWorker(options, newMemoryPlan(MinMemoryBytes, 1), vfs.OS{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(w.leaseGroup.Wait)
 		loadedLevels, listener := map[byte]chan struct{}{6: make(chan struct{}), 7: make(chan struct{})}, t.Listen()
 		go func() { _ = transport.Serve(t.Context(), listener, credentials, serveLevels(loadedLevels)) }()
@@ -86,11 +88,11 @@ func TestInputsAnswerUntilTheirSnapIsLoaded(t *testing.T) {
 
 		// Each level from 4 to 7 has just spilled, so the parts are two snaps of each. The first snaps of a chain have two inputs.
 		parts, err := deep.OpenParts(65_599)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireLevels := func(expected ...[]byte) {
 			t.Helper()
 			answers, err := parts.Query(make([]byte, 8), false)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "levels that answered", slices.Concat(expected...), slices.Concat(answers...))
 		}
 		small := []byte{4, 4, 5, 5}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -30,7 +32,7 @@ func TestStitchedLedgersAreUploadedOnlyWithTheirDigest(t *testing.T) {
 		id := f.assignLease(protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: 256}, StitchedDigests: digests})
 		for ledger := chain.Sequence(tip); ledger < watermark; ledger++ {
 			f.waitForProgress(id, func(progress protocol.LeaseProgress) bool { return progress.Replayed == ledger })
-			requireNoError(t, live.CloseLedger(t.Context()))
+			require.NoError(t, live.CloseLedger(t.Context()))
 		}
 		return f, id
 	}
@@ -83,13 +85,13 @@ func requireRepairFromEitherLake(t *testing.T, kind protocol.LeaseKind) {
 	parameters := generatortest.NewPublicParameters(ledgers.Last, 2)
 	f.chain = generatortest.GenerateFrom(t, parameters)
 	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	var records [2][][]byte
 	var running, digests [2]chain.Hash
 	for range ledgers.Count() {
 		closed, err := stream.CloseLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		closed.Snapshot.Release()
 		for index, ledger := range []chain.Ledger{closed.Ledger, closed.Ledger} {
 			var parsed ledgermeta.Ledger
@@ -108,7 +110,7 @@ func requireRepairFromEitherLake(t *testing.T, kind protocol.LeaseKind) {
 	}
 	requireEqual(t, "the lakes differ", true, digests[0] != digests[1])
 	f.anchors, err = archive.LoadAnchors(f.chain.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.settings.Identity.Engine, f.settings.Identity.SegmentSize, f.settings.Identity.Passphrase = engine.NameMeta, 2048, f.chain.Manifest.Passphrase
 	for index, lake := range records {
 		files := http.FileServer(http.Dir(laketest.WriteLake(t, f.chain.Manifest.Passphrase, 64, lake[1:])))

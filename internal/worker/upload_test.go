@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/testutil/bubble"
@@ -86,7 +88,7 @@ func TestUploadAvoidsAGroupWithABacklog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Run(t, func(t *bubble.T) {
 				credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				w := &worker{storeClient: storeclient.New(credentials.WithDialer(t.Dial))}
 				defer w.storeClient.Close()
 				var requestCount atomic.Int32

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/command/export"
 	"ledgersync/internal/engine"
@@ -47,15 +48,15 @@ func runLakeExport(t *testing.T, source *segmenttest.Chain, directory string) er
 func writeDirectory(t *testing.T, files map[string][]byte, paths ...string) string {
 	directory := t.TempDir()
 	for _, path := range paths {
-		requireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o700))
-		requireNoError(t, os.WriteFile(filepath.Join(directory, path), files[path], 0o600))
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, path), files[path], 0o600))
 	}
 	return directory
 }
 
 func TestExportLeavesPartialOutputOfAnotherChainUnmodified(t *testing.T) {
 	source, fork, lake := newChain(t, 1, 300), newChain(t, 2, 400), t.TempDir()
-	requireNoError(t, runLakeExport(t, fork, lake))
+	require.NoError(t, runLakeExport(t, fork, lake))
 	files := fork.WriteArchive(t)
 	maps.Copy(files, readDirectory(t, lake))
 	for _, ledger := range []chain.Sequence{191, 383} {
@@ -78,21 +79,21 @@ func TestExportWithoutAnEngineKeepsPendingMerges(t *testing.T) {
 	source, output := newChain(t, 1, 127), segmenttest.Bucket(archive.AppendRecord(nil, []byte("next")))
 	files, statePath, outputPath := source.WriteArchive(t), archive.GetCheckpointPath(archive.CategoryHistory, 127), archive.GetBucketPath(output.Hash())
 	state, err := archive.ParseState(files[statePath])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	state.Levels[2].Next = archive.Next{State: archive.NextOutput, Output: output.Hash()}
 	var bucket bytes.Buffer
-	requireNoError(t, archive.WriteBucketFile(&bucket, output))
+	require.NoError(t, archive.WriteBucketFile(&bucket, output))
 	files[statePath], files[archive.RootStatePath], files[outputPath] = state.Encode(), state.Encode(), bucket.Bytes()
 	status := source.NewStatus(127)
 	status.Identity.Engine = engine.NameNone
 	client, directory := source.StartNode(t, status, serveFiles(source.WriteArchive(t))), writeDirectory(t, files, slices.Collect(maps.Keys(files))...)
 	_, err = export.Run(t.Context(), client, export.Options{Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireArchive(t, directory, files)
 
-	requireNoError(t, os.Remove(filepath.Join(directory, outputPath))) // No state file may refer to an absent bucket.
+	require.NoError(t, os.Remove(filepath.Join(directory, outputPath))) // No state file may refer to an absent bucket.
 	_, err = export.Run(t.Context(), client, export.Options{Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireArchive(t, directory, source.WriteArchive(t))
 }
 
@@ -109,7 +110,7 @@ func TestExportWritesClearedMergesOnlyOnRequest(t *testing.T) {
 	status.Identity.Engine = engine.NameNone
 	client, paths := source.StartNode(t, status, serveFiles(source.WriteArchive(t))), slices.Collect(maps.Keys(complete))
 	empty, partial, whole := t.TempDir(), writeDirectory(t, complete, paths...), writeDirectory(t, complete, paths...)
-	requireNoError(t, os.Remove(filepath.Join(partial, archive.GetCheckpointPath(archive.CategoryHistory, 127))))
+	require.NoError(t, os.Remove(filepath.Join(partial, archive.GetCheckpointPath(archive.CategoryHistory, 127))))
 	for _, directory := range []string{empty, partial} {
 		expected := readDirectory(t, directory)
 		_, err := export.Run(t.Context(), client, export.Options{Directory: directory})
@@ -119,7 +120,7 @@ func TestExportWritesClearedMergesOnlyOnRequest(t *testing.T) {
 	}
 	for _, options := range []export.Options{{Directory: whole}, {Directory: empty, AcceptsClearedMerges: true}} {
 		_, err := export.Run(t.Context(), client, options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	requireArchive(t, whole, complete)
 }
@@ -127,7 +128,7 @@ func TestExportWritesClearedMergesOnlyOnRequest(t *testing.T) {
 func TestLakeExportComparesTheMetaOfExistingObjects(t *testing.T) {
 	source, directory := segmenttest.ReplayChain(t, generatortest.Generate(t, 127, 1), 127), t.TempDir()
 	ledgers, path := source.GetLedgers(lakeConfig.GetBatchRange(100)), lakeConfig.GetPath(100)
-	requireNoError(t, runLakeExport(t, source, directory))
+	require.NoError(t, runLakeExport(t, source, directory))
 	for isWrong, edit := range map[bool]func(*xdr.LedgerCloseMetaV0){
 		false: func(meta *xdr.LedgerCloseMetaV0) {
 			meta.ScpInfo = []xdr.ScpHistoryEntry{{V0: new(xdr.ScpHistoryEntryV0)}}
@@ -141,12 +142,12 @@ func TestLakeExportComparesTheMetaOfExistingObjects(t *testing.T) {
 		var records [][]byte
 		for _, ledger := range ledgers {
 			var meta xdr.LedgerCloseMeta
-			requireNoError(t, meta.UnmarshalBinary(ledger.Meta))
+			require.NoError(t, meta.UnmarshalBinary(ledger.Meta))
 			edit(meta.V0)
 			records = append(records, segmenttest.Encode(t, meta))
 		}
 		content := sep54.EncodeBatch(ledgers[0].Sequence, records)
-		requireNoError(t, os.WriteFile(filepath.Join(directory, path), content, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, path), content, 0o600))
 		if err := runLakeExport(t, source, directory); (err != nil) != isWrong || isWrong && !strings.Contains(err.Error(), path) {
 			t.Errorf("isWrong=%v: actual error %v", isWrong, err)
 		}
@@ -159,7 +160,8 @@ func TestLakeExportComparesTheMetaOfExistingObjects(t *testing.T) {
 func TestExportKeepsTheTrustedHashesOfTheOperator(t *testing.T) {
 	source, fork := newChain(t, 1, 191), newChain(t, 2, 191)
 	var content bytes.Buffer
-	requireNoError(t, archive.WriteTrustedHashes(&content, []chain.Anchor{{Ledger: 63, Hash: source.GetLedger(63).Hash}, {Ledger: 127, Hash: source.GetLedger(127).Hash}}))
+	require.NoError(t, archive.WriteTrustedHashes(&content,
+		[]chain.Anchor{{Ledger: 63, Hash: source.GetLedger(63).Hash}, {Ledger: 127, Hash: source.GetLedger(127).Hash}}))
 	directory := writeDirectory(t, map[string][]byte{export.TrustedHashesName: content.Bytes()}, export.TrustedHashesName)
 	if _, err := runExport(t, fork, serveFiles(fork.WriteArchive(t)), directory); err == nil || len(readDirectory(t, directory)) != 1 {
 		t.Errorf("another chain: expected a refusal before any write, actual error %v", err)
@@ -186,12 +188,12 @@ func TestExportKeepsTheRootStateOfAnOverlappingExport(t *testing.T) {
 func TestRepeatedExportsKeepASingleHashOfTheOperator(t *testing.T) {
 	source := newChain(t, 1, 191)
 	var content bytes.Buffer
-	requireNoError(t, archive.WriteTrustedHashes(&content, []chain.Anchor{{Ledger: 63, Hash: source.GetLedger(63).Hash}}))
+	require.NoError(t, archive.WriteTrustedHashes(&content, []chain.Anchor{{Ledger: 63, Hash: source.GetLedger(63).Hash}}))
 	for _, expected := range []string{content.String(), `[[191, "` + source.GetLedger(191).Hash.String() + `"]]`} {
 		directory := writeDirectory(t, map[string][]byte{export.TrustedHashesName: []byte(expected)}, export.TrustedHashesName)
 		for range 2 {
 			_, err := runExport(t, source, serveFiles(source.WriteArchive(t)), directory)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		if actual := string(readDirectory(t, directory)[export.TrustedHashesName]); actual != expected {
 			t.Errorf("expected %q, actual %q", expected, actual)
@@ -201,9 +203,9 @@ func TestRepeatedExportsKeepASingleHashOfTheOperator(t *testing.T) {
 
 func TestLakeExportKeepsTheLayoutOfALakeWithoutAManifest(t *testing.T) {
 	source, directory := newChain(t, 1, 127), t.TempDir()
-	requireNoError(t, runLakeExport(t, source, directory))
+	require.NoError(t, runLakeExport(t, source, directory))
 	expected, client := readDirectory(t, directory), source.StartNode(t, source.NewStatus(127), serveMeta(source))
-	requireNoError(t, os.Remove(filepath.Join(directory, sep54.ConfigPath)))
+	require.NoError(t, os.Remove(filepath.Join(directory, sep54.ConfigPath)))
 	if _, err := export.RunDataLake(t.Context(), client, export.Options{Directory: directory}, export.LakeLayout{LedgersPerBatch: 2}); err == nil {
 		t.Error("expected a refusal of another layout")
 	}
@@ -215,13 +217,13 @@ func TestLakeExportKeepsTheLayoutOfALakeWithoutAManifest(t *testing.T) {
 
 func TestLakeExportRefusesTheOlderPathsOfALakeWithAManifest(t *testing.T) {
 	source, original := newChain(t, 1, 63), t.TempDir()
-	requireNoError(t, runLakeExport(t, source, original))
+	require.NoError(t, runLakeExport(t, source, original))
 	for _, renamePath := range []func(string) string{filepath.Base, strings.NewReplacer(".zst", ".zstd").Replace} {
 		directory := t.TempDir()
 		for path, content := range readDirectory(t, original) {
 			path = filepath.Join(directory, renamePath(path))
-			requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-			requireNoError(t, os.WriteFile(path, content, 0o600))
+			require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+			require.NoError(t, os.WriteFile(path, content, 0o600))
 		}
 		expected, err := readDirectory(t, directory), runLakeExport(t, source, directory)
 		if err == nil || !strings.Contains(err.Error(), "nonstandard path") || !maps.EqualFunc(readDirectory(t, directory), expected, bytes.Equal) {
@@ -247,18 +249,18 @@ func TestExportToS3ExcludesAnotherChainBeforeItsFirstFile(t *testing.T) {
 		exportFork()
 		serveFiles(files)(writer, request)
 	}), location)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestClassicEventsReplaceAPlainLakeAndAreThenKept(t *testing.T) {
 	source, directory := newChain(t, 1, 127), t.TempDir()
 	parameters := generatortest.NewPublicParameters(127, 3)
 	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	for index := range source.Ledgers { // Events need meta that agrees with the results.
 		closed, err := stream.CloseLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		closed.Snapshot.Release()
 		source.Ledgers[index] = closed.Ledger
 	}
@@ -268,7 +270,7 @@ func TestClassicEventsReplaceAPlainLakeAndAreThenKept(t *testing.T) {
 	for index, test := range []struct{ hasClassicEvents, isWritten bool }{{false, true}, {true, true}, {true, false}, {false, false}} {
 		options := export.Options{Directory: directory, HasClassicEvents: test.hasClassicEvents}
 		summary, err := export.RunDataLake(t.Context(), client, options, export.LakeLayout{LedgersPerBatch: 8})
-		if requireNoError(t, err); (summary.FilesWritten > 0) != test.isWritten {
+		if require.NoError(t, err); (summary.FilesWritten > 0) != test.isWritten {
 			t.Errorf("export %d, %+v: actual %+v", index, test, summary)
 		}
 	}

@@ -13,14 +13,14 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/export"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 )
-
-var requireNoError = segmenttest.RequireNoError
 
 func newChain(t *testing.T, seed uint64, ledgerCount int) *segmenttest.Chain {
 	return segmenttest.NewChain(t, segmenttest.Parameters{Seed: seed, LedgerCount: ledgerCount, MaxTransactions: 1, BucketBytes: 5000})
@@ -43,7 +43,7 @@ func runExport(t *testing.T, source *segmenttest.Chain, handler http.Handler, di
 
 func readDirectory(t *testing.T, directory string) map[string][]byte {
 	files := map[string][]byte{}
-	requireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			files[path], err = os.ReadFile(filepath.Join(directory, path))
 		}
@@ -56,7 +56,7 @@ func requireArchive(t *testing.T, directory string, expected map[string][]byte) 
 	t.Helper()
 	actual := readDirectory(t, directory)
 	anchors, err := archive.ReadTrustedHashes(bytes.NewReader(actual[export.TrustedHashesName]))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if state, err := archive.ParseState(expected[archive.RootStatePath]); err != nil || anchors[0].Ledger != state.CurrentLedger {
 		t.Fatalf("trusted hashes %v are not at the last ledger of %+v: %v", anchors, state, err)
 	}
@@ -68,7 +68,7 @@ func requireArchive(t *testing.T, directory string, expected map[string][]byte) 
 func TestExportExtendsAndRepairsADirectory(t *testing.T) {
 	directory, short, long := t.TempDir(), newChain(t, 1, 200), newChain(t, 1, 4200)
 	_, err := runExport(t, short, serveFiles(short.WriteArchive(t)), directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireArchive(t, directory, short.WriteArchive(t))
 
 	files := long.WriteArchive(t)
@@ -81,10 +81,10 @@ func TestExportExtendsAndRepairsADirectory(t *testing.T) {
 		headerPath + vfs.TemporarySuffix: make([]byte, 100_000),
 		statePath:                        bytes.Replace(files[statePath], []byte("Test"), []byte("Best"), 1),
 	} {
-		requireNoError(t, os.WriteFile(filepath.Join(directory, path), content, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, path), content, 0o600))
 	}
 	_, err = runExport(t, long, serveFiles(files), directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireArchive(t, directory, files)
 
 	summary, err := runExport(t, long, serveFiles(files), directory)
@@ -112,7 +112,7 @@ func TestExportRetriesTransientFailures(t *testing.T) {
 			_, _ = writer.Write(content)
 		}
 	}), directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireArchive(t, directory, files)
 }
 
@@ -143,7 +143,7 @@ func TestExportRefusesADirectory(t *testing.T) {
 	directory, source := t.TempDir(), newChain(t, 1, 127)
 	files := source.WriteArchive(t)
 	_, err := runExport(t, source, serveFiles(files), directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for expected, other := range map[string]*segmenttest.Chain{
 		"hash mismatch":              newChain(t, 2, 200),
 		"beyond the node's last":     newChain(t, 1, 100),
@@ -154,7 +154,7 @@ func TestExportRefusesADirectory(t *testing.T) {
 		}
 	}
 	lock, err := vfs.OS{}.Lock(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer lock.Close()
 	if _, err := runExport(t, source, serveFiles(files), directory); !errors.Is(err, vfs.ErrLocked) {
 		t.Errorf("expected ErrLocked, actual %v", err)

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/command/export"
 	"ledgersync/internal/command/warehouse"
@@ -52,7 +53,7 @@ func (n *parquetNode) runExport(location string, first, last chain.Sequence, led
 func (n *parquetNode) exportAll() map[string][]byte {
 	directory := n.t.TempDir()
 	_, err := n.runExport(directory, 0, 0, 100)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return readDirectory(n.t, directory)
 }
 
@@ -75,9 +76,9 @@ func TestParquetExportNeverLosesOrRepeatsARow(t *testing.T) {
 		{0, 0, 100, 199, 20}, {0, 0, 100, 199, 0},
 	} {
 		summary, err := node.runExport(directory, step.first, step.last, 100)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		rows, err := parquet.ReadFile[warehouse.LedgerRow](filepath.Join(directory, "ledgers", "0000000100.parquet"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if len(rows) != int(step.expectedLast-step.expectedFirst+1) || rows[0].Sequence != int64(step.expectedFirst) {
 			t.Errorf("%+v: actual %d rows from ledger %d", step, len(rows), rows[0].Sequence)
 		}
@@ -87,10 +88,10 @@ func TestParquetExportNeverLosesOrRepeatsARow(t *testing.T) {
 	}
 	requireFiles(t, directory, expected)
 
-	requireNoError(t, os.Remove(filepath.Join(directory, "ledgers", "0000000000.parquet")))
-	requireNoError(t, os.Truncate(filepath.Join(directory, "movements", "0000000100.parquet"), 100))
-	requireNoError(t, os.Truncate(filepath.Join(directory, "operations", "0000000300.parquet"), 0))
-	requireNoError(t, os.Truncate(filepath.Join(directory, "ledgers", "0000000300.parquet"), 5))
+	require.NoError(t, os.Remove(filepath.Join(directory, "ledgers", "0000000000.parquet")))
+	require.NoError(t, os.Truncate(filepath.Join(directory, "movements", "0000000100.parquet"), 100))
+	require.NoError(t, os.Truncate(filepath.Join(directory, "operations", "0000000300.parquet"), 0))
+	require.NoError(t, os.Truncate(filepath.Join(directory, "ledgers", "0000000300.parquet"), 5))
 	summary, err := node.runExport(directory, 0, 0, 0)
 	if err != nil || summary.FilesKept != 5 {
 		t.Errorf("repair: expected 5 kept files, actual summary %+v and error %v", summary, err)
@@ -113,7 +114,7 @@ func TestParquetExportResumesBrokenRepliesAndWritesNoWrongMeta(t *testing.T) {
 		_, _ = writer.Write(content)
 	})
 	_, err := node.runExport(directory, 0, 0, 100)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireFiles(t, directory, expected)
 
 	// No hash of the ledger covers its changes, so only the content digest shows a wrong entry.
@@ -134,7 +135,7 @@ func TestParquetExportResumesBrokenRepliesAndWritesNoWrongMeta(t *testing.T) {
 func TestParquetExportLeavesAnotherOutputUnmodified(t *testing.T) {
 	node, directory := newParquetNode(t, 2), t.TempDir()
 	_, err := node.runExport(directory, 200, 250, 100)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := readDirectory(t, directory)
 	requireRefusal := func(exporter *parquetNode, ledgersPerFile uint32, expectedText string) {
 		t.Helper()
@@ -150,13 +151,13 @@ func TestParquetExportLeavesAnotherOutputUnmodified(t *testing.T) {
 	requireRefusal(&behind, 0, "beyond the node's watermark 127")
 
 	lock, err := vfs.OS{}.Lock(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := node.runExport(directory, 0, 0, 0); !errors.Is(err, vfs.ErrLocked) {
 		t.Errorf("expected ErrLocked, actual %v", err)
 	}
-	requireNoError(t, lock.Close())
+	require.NoError(t, lock.Close())
 
-	requireNoError(t, parquet.WriteFile(filepath.Join(directory, "ledgers", "0000000000.parquet"), []struct{ Sequence int }{{1}}))
+	require.NoError(t, parquet.WriteFile(filepath.Join(directory, "ledgers", "0000000000.parquet"), []struct{ Sequence int }{{1}}))
 	expected = readDirectory(t, directory)
 	requireRefusal(node, 0, "another program's file")
 }
@@ -166,12 +167,12 @@ func TestParquetExportToS3(t *testing.T) {
 	server.SetEnvironment(t)
 	location := server.GetURL(s3test.PrivateBucket, "tables")
 	_, err := node.runExport(location, 0, 150, 100)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if summary, err := node.runExport(location, 0, 0, 0); err != nil || summary.FilesKept != 5 || summary.FilesWritten != 15 {
 		t.Fatalf("expected 5 kept and 15 written files, actual summary %+v and error %v", summary, err)
 	}
 	store, err := objectstore.Open(location)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for key, expected := range node.exportAll() {
 		if actual, err := objectstore.ReadAll(t.Context(), store, key, 1<<30); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("%s: expected the %d bytes of the file, actual %d and error %v", key, len(expected), len(actual), err)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -21,28 +22,28 @@ import (
 // tamperHeaders returns a copy of the archive of source in which the ledgers from first to the end of that checkpoint have other hashes.
 func tamperHeaders(t *testing.T, source *generatortest.Chain, first chain.Sequence) string {
 	directory, ledgers := t.TempDir(), first.CheckpointRange()
-	segmenttest.RequireNoError(t, os.CopyFS(directory, os.DirFS(source.ArchiveDirectory)))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(source.ArchiveDirectory)))
 	loaded := segmenttest.LoadChain(t, testutil.ReferenceArchive{Directory: directory, Range: chain.Range{First: 1, Last: ledgers.Last}})
 	batch := loaded.GetBatch(ledgers)
 	for index := first - ledgers.First; int(index) < len(batch.Ledgers); index++ {
 		var entry xdr.LedgerHeaderHistoryEntry
-		segmenttest.RequireNoError(t, entry.UnmarshalBinary(batch.Ledgers[index].Header))
+		require.NoError(t, entry.UnmarshalBinary(batch.Ledgers[index].Header))
 		entry.Header.FeePool++
 		if ledgers.First+index > first {
 			entry.Header.PreviousLedgerHash = xdr.Hash(batch.Ledgers[index-1].Header)
 		}
 		batch.Ledgers[index].Header = archive.EncodeHeaderRecord(segmenttest.Encode(t, entry.Header))
 	}
-	segmenttest.RequireNoError(t, os.Remove(filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryLedger, ledgers.Last))))
+	require.NoError(t, os.Remove(filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryLedger, ledgers.Last))))
 	_, err := generator.WriteCheckpoint(directory, batch)
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	return directory
 }
 
 func TestBadHeaderFileIsNotTakenForAnotherChain(t *testing.T) {
 	source, fork := generatortest.Generate(t, 191, 1), generatortest.Generate(t, 191, 2)
 	anchors, err := archive.LoadAnchors(source.TrustedHashesPath, nil)
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	for name, test := range map[string]struct {
 		mirror      string
 		anchorCount int
@@ -65,7 +66,7 @@ func TestBadHeaderFileIsNotTakenForAnotherChain(t *testing.T) {
 			defer mutex.Unlock()
 			actual += message + "\n"
 		}
-		segmenttest.RequireNoError(t, RunAll(t.Context(), options))
+		require.NoError(t, RunAll(t.Context(), options))
 		if !strings.Contains(actual, test.expected) || strings.Contains(actual, "another chain") != (test.expected == "another chain") {
 			t.Errorf("%s: expected %q, actual %q", name, test.expected, actual)
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -20,7 +22,7 @@ func TestEveryChangeToAProofIsCaught(t *testing.T) {
 			source := segmenttest.LoadChain(t, reference)
 			ledgers := source.Ledgers[slices.IndexFunc(source.Ledgers, func(ledger chain.Ledger) bool { return ledger.Results != nil }):][:3]
 			transactions, err := ledgerview.GetTransactions(&ledgers[0], source.NetworkID)
-			segmenttest.RequireNoError(t, err)
+			require.NoError(t, err)
 			content := (&subject{reference.Passphrase, transactions[0].Hash, ledgers[0]}).encode()
 			for _, ledger := range ledgers[1:] {
 				content = archive.AppendRecord(content, ledger.Header)

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/scan"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
@@ -39,7 +41,7 @@ func TestTruePendingMergesPassInEveryRange(t *testing.T) {
 			for checkpoint := chain.Sequence(63); checkpoint <= lastLedger; checkpoint += chain.CheckpointLedgers {
 				for _, from := range []chain.Sequence{checkpoint, checkpoint / 4} {
 					report, err := scan.Run(t.Context(), scan.Options{URL: directory, From: from, To: checkpoint})
-					if requireNoError(t, err); !report.IsClean {
+					if require.NoError(t, err); !report.IsClean {
 						t.Fatalf("ledgers %d to %d: expected a clean report, actual %+v", from, checkpoint, report)
 					}
 				}
@@ -51,21 +53,21 @@ func TestTruePendingMergesPassInEveryRange(t *testing.T) {
 // editBucket writes the bucket of the records of hash after edit to directory, and returns its hash.
 func editBucket(t *testing.T, directory string, hash chain.Hash, edit func(records [][]byte) [][]byte) chain.Hash {
 	compressed, err := os.ReadFile(filepath.Join(directory, archive.GetBucketPath(hash)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := io.ReadAll(archive.NewDecompressor(bytes.NewReader(compressed)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var records [][]byte
 	for len(content) > 0 {
 		_, rest, err := archive.SplitRecord(content)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		records, content = append(records, content[:len(content)-len(rest)]), rest
 	}
 	edited := segmenttest.Bucket(bytes.Join(edit(records), nil))
 	var file bytes.Buffer
-	requireNoError(t, archive.WriteBucketFile(&file, edited))
+	require.NoError(t, archive.WriteBucketFile(&file, edited))
 	path := filepath.Join(directory, archive.GetBucketPath(edited.Hash()))
-	requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-	requireNoError(t, os.WriteFile(path, file.Bytes(), 0o600))
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, file.Bytes(), 0o600))
 	return edited.Hash()
 }
 
@@ -73,14 +75,14 @@ func editBucket(t *testing.T, directory string, hash chain.Hash, edit func(recor
 func requireRefusal(t *testing.T, options scan.Options, path, expectedReason string, edit func(*archive.State)) {
 	t.Helper()
 	original, err := os.ReadFile(filepath.Join(options.URL, path))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	state, err := archive.ParseState(original)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	edit(state)
-	requireNoError(t, os.WriteFile(filepath.Join(options.URL, path), state.Encode(), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(options.URL, path), state.Encode(), 0o600))
 	report, err := scan.Run(t.Context(), options)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(options.URL, path), original, 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(options.URL, path), original, 0o600))
 	if len(report.Problems) != 1 || report.Problems[0].Path != path || !strings.Contains(report.Problems[0].Reason, expectedReason) {
 		t.Errorf("from ledger %d: expected only %s, with %q, actual %+v", options.From, path, expectedReason, report)
 	}
@@ -159,11 +161,11 @@ func TestInputsInPlaceOfAnOutputAreListed(t *testing.T) {
 	directory := generateArchive(t, 127, scenario.Upgrade{0, 9})
 	path := filepath.Join(directory, archive.RootStatePath)
 	original, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, state := range []string{"2", "7"} {
-		requireNoError(t, os.WriteFile(path, bytes.Replace(original, []byte(`"state": 1`), []byte(`"state": `+state), 1), 0o600))
+		require.NoError(t, os.WriteFile(path, bytes.Replace(original, []byte(`"state": 1`), []byte(`"state": `+state), 1), 0o600))
 		report, err := scan.Run(t.Context(), scan.Options{URL: directory})
-		if requireNoError(t, err); len(report.Problems) != 1 || !strings.Contains(report.Problems[0].Reason, "its state is "+state) {
+		if require.NoError(t, err); len(report.Problems) != 1 || !strings.Contains(report.Problems[0].Reason, "its state is "+state) {
 			t.Errorf("state %s: expected one refusal, actual %+v", state, report)
 		}
 	}
@@ -180,12 +182,12 @@ func TestFalseOutputThatPassesIsCountedAsInexact(t *testing.T) {
 	}
 	path := filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint))
 	original, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var unrefuted *archive.State
 	for index := 1; index <= 4; index++ {
 		for recordIndex, recordCount := 0, 1; recordIndex < recordCount; recordIndex++ {
 			state, err := archive.ParseState(original)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			next := &state.Levels[index].Next
 			next.Output = editBucket(t, directory, next.Output, func(records [][]byte) [][]byte {
 				recordCount = len(records)
@@ -206,9 +208,9 @@ func TestFalseOutputThatPassesIsCountedAsInexact(t *testing.T) {
 	if unrefuted == nil {
 		t.Fatal("expected a chain with an entry that is superseded after its merge began")
 	}
-	requireNoError(t, os.WriteFile(path, unrefuted.Encode(), 0o600))
+	require.NoError(t, os.WriteFile(path, unrefuted.Encode(), 0o600))
 	report, err := scan.Run(t.Context(), scan.Options{URL: directory, From: checkpoint})
-	if requireNoError(t, err); report.InexactMerges == 0 {
+	if require.NoError(t, err); report.InexactMerges == 0 {
 		t.Errorf("expected an inexact merge, actual %+v", report)
 	}
 }

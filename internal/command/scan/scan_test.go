@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/scan"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/mirrorserver"
@@ -19,19 +21,12 @@ import (
 	"ledgersync/internal/testutil/bubble"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestReferenceArchivesAreClean(t *testing.T) {
 	for _, reference := range testutil.ListReferenceArchives(t) {
 		report, err := scan.Run(t.Context(), scan.Options{
 			URL: reference.Directory, From: reference.Range.First, Anchors: []chain.Anchor{{Ledger: reference.Range.Last, Hash: reference.LastHash}},
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !report.IsClean || !report.IsAnchored || report.Range != reference.Range || *report.LastHash != reference.LastHash {
 			t.Errorf("%s: expected a clean, anchored report, actual %+v", reference.Name, report)
 		}
@@ -41,11 +36,11 @@ func TestReferenceArchivesAreClean(t *testing.T) {
 func TestDamagedArchives(t *testing.T) {
 	generated, other := generatortest.Generate(t, 383, 1), generatortest.Generate(t, 383, 2)
 	anchors, err := archive.LoadAnchors(generated.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	data, err := os.ReadFile(filepath.Join(generated.ArchiveDirectory, archive.RootStatePath))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	state, err := archive.ParseState(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	getPath, bucketPath := archive.GetCheckpointPath, archive.GetBucketPath(state.ListBuckets()[0])
 	tip := anchors[len(anchors)-1:]
 
@@ -79,25 +74,25 @@ func TestDamagedArchives(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
-			requireNoError(t, os.CopyFS(directory, os.DirFS(generated.ArchiveDirectory)))
+			require.NoError(t, os.CopyFS(directory, os.DirFS(generated.ArchiveDirectory)))
 			expected := make(map[string]scan.ProblemKind)
 			for _, path := range test.removed {
-				requireNoError(t, os.Remove(filepath.Join(directory, path)))
+				require.NoError(t, os.Remove(filepath.Join(directory, path)))
 				expected[path] = scan.ProblemMissing
 			}
 			for _, path := range test.truncated {
-				requireNoError(t, os.Truncate(filepath.Join(directory, path), 30))
+				require.NoError(t, os.Truncate(filepath.Join(directory, path), 30))
 				expected[path] = scan.ProblemBad
 			}
 			for _, path := range test.replaced {
 				data, err := os.ReadFile(filepath.Join(other.ArchiveDirectory, path))
-				requireNoError(t, err)
-				requireNoError(t, os.WriteFile(filepath.Join(directory, path), data, 0o600))
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(filepath.Join(directory, path), data, 0o600))
 				expected[path] = scan.ProblemBad
 			}
 			test.options.URL = directory
 			report, err := scan.Run(t.Context(), test.options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			actual := make(map[string]scan.ProblemKind)
 			for _, problem := range report.Problems {
 				actual[problem.Path] = problem.Kind
@@ -126,10 +121,10 @@ func TestScanSlowsDownAfter429(t *testing.T) {
 			Directories: []string{directory},
 			Mirror:      scenario.Mirror{LatencyMilliseconds: 5, MaxConcurrentRequests: 6},
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer server.Close()
 		report, err := scan.Run(t.Context(), scan.Options{URL: bubble.StartServer(t, server).URL, Timeout: time.Minute})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		refusalCount := uint64(server.GetCounters().Faults[mirrorserver.CounterConcurrencyLimit])
 		if !report.IsClean || refusalCount > report.FilesChecked/10 {
 			t.Errorf("expected a clean scan with at most one 429 for ten files, actual %d with %+v", refusalCount, report)
@@ -140,19 +135,19 @@ func TestScanSlowsDownAfter429(t *testing.T) {
 func TestDamagedRootStateIsListed(t *testing.T) {
 	generated := generatortest.Generate(t, 191, 1)
 	anchors, err := archive.LoadAnchors(generated.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	path := filepath.Join(generated.ArchiveDirectory, archive.RootStatePath)
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for name, damage := range map[string]func(*archive.State){
 		"currentLedger is no checkpoint": func(state *archive.State) { state.CurrentLedger = 91 },
 		"currentLedger is 0":             func(state *archive.State) { state.CurrentLedger = 0 },
 		"networkPassphrase differs":      func(state *archive.State) { state.NetworkPassphrase += "x" },
 	} {
 		state, err := archive.ParseState(data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		damage(state)
-		requireNoError(t, os.WriteFile(path, state.Encode(), 0o600))
+		require.NoError(t, os.WriteFile(path, state.Encode(), 0o600))
 		report, err := scan.Run(t.Context(), scan.Options{URL: generated.ArchiveDirectory, Anchors: anchors})
 		if err != nil || report.Range.Last != 191 || len(report.Problems) != 1 || report.Problems[0].Path != archive.RootStatePath {
 			t.Errorf("%s: expected a scan to ledger 191 that lists only the root state file, actual %+v, error %v", name, report, err)

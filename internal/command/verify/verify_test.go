@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/verify"
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/stellar/chain"
@@ -152,7 +154,7 @@ func TestRun(t *testing.T) {
 			if test.isRangeErrExpected && errors.Is(err, verify.ErrInvalidRange) {
 				return
 			}
-			segmenttest.RequireNoError(t, err)
+			require.NoError(t, err)
 			isExpected := slices.EqualFunc(report.DamagedRanges, test.expectedDamage, func(damage verify.Damage, prefix string) bool {
 				return strings.HasPrefix(fmt.Sprintf("%s %s %s", damage.Range, damage.Store, damage.Reason), prefix)
 			})

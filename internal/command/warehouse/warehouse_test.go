@@ -14,6 +14,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/query/decoded"
@@ -22,27 +23,23 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
-	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/testutil"
 )
 
-var (
-	requireNoError  = segmenttest.RequireNoError
-	publicNetworkID = archive.ComputeNetworkID(network.PublicNetworkPassphrase)
-)
+var publicNetworkID = archive.ComputeNetworkID(network.PublicNetworkPassphrase)
 
 // writeTables calls write with a Writer to the files TABLE.parquet, and returns their directory.
 func writeTables(t *testing.T, write func(*Writer)) string {
 	directory, outputs := t.TempDir(), map[string]io.Writer{}
 	for _, table := range Tables {
 		file, err := os.Create(filepath.Join(directory, table+".parquet"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer file.Close()
 		outputs[table] = file
 	}
 	writer := NewWriter(outputs, publicNetworkID, Description{})
 	write(writer)
-	requireNoError(t, writer.Close())
+	require.NoError(t, writer.Close())
 	return directory
 }
 
@@ -67,7 +64,7 @@ func TestDuckDBReadsLedgersOfThePublicNetwork(t *testing.T) {
 	ledgers, transactionCount := readPublicLedgers(t)
 	directory := writeTables(t, func(writer *Writer) {
 		for index := range ledgers {
-			requireNoError(t, writer.WriteLedger(&ledgers[index]))
+			require.NoError(t, writer.WriteLedger(&ledgers[index]))
 		}
 	})
 	requireRows(t, directory, `SELECT count(DISTINCT id), count(DISTINCT hash), sum(operation_count) = (
@@ -97,7 +94,7 @@ func TestDuckDBReadsExtremeAmountsAndTextThatIsNotUTF8(t *testing.T) {
 			}}
 			result := xdr.TransactionResult{Result: xdr.TransactionResultResult{Code: xdr.TransactionResultCodeTxBadSeq}}
 			stored := ledgerview.Transaction{Index: index, Envelope: laketest.Encode(t, envelope), Result: laketest.Encode(t, result)}
-			requireNoError(t, builder.addTransaction(&stored))
+			require.NoError(t, builder.addTransaction(&stored))
 		}
 		asset := ledgerview.NewIssuedAsset(xdr.AssetCode{AssetCode4: &xdr.AssetCode4{'A', 0xff}}, [32]byte{})
 		builder.addMovements(&builder.transactions[0], []movement.Movement{
@@ -109,7 +106,7 @@ func TestDuckDBReadsExtremeAmountsAndTextThatIsNotUTF8(t *testing.T) {
 		builder.addTokenMovements(&builder.transactions[0], []movement.TokenMovement{
 			{Amount: big.NewInt(-20)}, {Amount: new(big.Int).Neg(decimalLimit)},
 		})
-		requireNoError(t, writer.writeRows())
+		require.NoError(t, writer.writeRows())
 	})
 	requireRows(t, directory, "SELECT memo, hex(memo_bytes) FROM 'transactions.parquet' WHERE memo IS DISTINCT FROM ''",
 		"NULL|NULL\na\ufffdé|61FF00C3A9")
@@ -127,17 +124,17 @@ func TestDetailsEqualTheJSONOfTheAPI(t *testing.T) {
 	ledgers, _ := readPublicLedgers(t)
 	for index := range ledgers {
 		transactions, err := ledgerview.GetTransactions(&ledgers[index], publicNetworkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, stored := range transactions {
 			described, err := decoded.DecodeTransaction(&stored, publicNetworkID)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			expected, err := jsonreply.Marshal(described.Operations)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			actual, err := appendJSON(nil, described.Operations)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if string(expected) != string(actual) {
 				var expectedValue, actualValue any // The API escapes more characters.
-				requireNoError(t, json.Unmarshal(expected, &expectedValue))
+				require.NoError(t, json.Unmarshal(expected, &expectedValue))
 				if json.Unmarshal(actual, &actualValue) != nil || !reflect.DeepEqual(expectedValue, actualValue) {
 					t.Fatalf("transaction %s: expected %s, actual %s", stored.Hash, expected, actual)
 				}
@@ -155,9 +152,9 @@ func BenchmarkWritePublicLedgers(b *testing.B) {
 	for b.Loop() {
 		writer := NewWriter(outputs, publicNetworkID, Description{})
 		for index := range ledgers {
-			requireNoError(b, writer.WriteLedger(&ledgers[index]))
+			require.NoError(b, writer.WriteLedger(&ledgers[index]))
 		}
-		requireNoError(b, writer.Close())
+		require.NoError(b, writer.Close())
 	}
 	b.ReportMetric(float64(b.N*transactionCount)/b.Elapsed().Seconds(), "transactions/s")
 }

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/archive"
@@ -27,7 +28,7 @@ import (
 
 func encodeValue(t *testing.T, value encoding.BinaryMarshaler) []byte {
 	encoded, err := value.MarshalBinary()
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	return encoded
 }
 
@@ -52,7 +53,7 @@ func newCodeEntry(number byte, ledger chain.Sequence, code string) xdr.LedgerEnt
 
 func getKey(t *testing.T, entry xdr.LedgerEntry) xdr.LedgerKey {
 	key, err := entry.LedgerKey()
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	return key
 }
 
@@ -88,7 +89,7 @@ func newArchivalChain(t *testing.T, version uint32, settings xdr.StateArchivalSe
 		entries = append(entries, encodeValue(t, code), encodeValue(t, newTTLEntry(t, code, 1, evictionLedger-1)))
 	}
 	prover, err := NewProver(chain.Hash{}, version, entries)
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	c := &archivalChain{t: t, prover: prover, expected: prover.Clone().state}
 	t.Cleanup(func() {
 		c.snapshot.Release()
@@ -141,7 +142,7 @@ func (c *archivalChain) appendLedger(plan ledgerPlan) {
 	}
 	version := max(c.expected.version, plan.newVersion)
 	next, err := c.expected.addBatches(nil, &archive.Header{Sequence: c.expected.live.Ledger() + 1, Version: version}, liveBatch, hotBatch)
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	c.expected.close()
 	c.expected = next
 
@@ -156,7 +157,7 @@ func (c *archivalChain) appendLedger(plan ledgerPlan) {
 		LedgerHeader: xdr.LedgerHeaderHistoryEntry{Hash: sha256.Sum256(encodeValue(t, header)), Header: header}, TxSet: set,
 		UpgradesProcessing: []xdr.UpgradeEntryMeta{{Upgrade: upgrade, Changes: changes}}, EvictedKeys: evictedKeys,
 	}}))
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	c.ledgers = append(c.ledgers, ledger)
 }
 
@@ -170,7 +171,7 @@ func (c *archivalChain) appendEmptyLedgers(next chain.Sequence) {
 // proveLedgers proves every ledger as a session does.
 func (c *archivalChain) proveLedgers() (err error) {
 	c.snapshot, err = c.expected.getSnapshot("")
-	mustSucceed(c.t, err)
+	require.NoError(c.t, err)
 	options := Options{Source: c, Meta: c}
 	if c.snapshot != nil {
 		options.GetCheckpointHeaders = c.getCheckpointHeaders
@@ -289,7 +290,7 @@ func TestUpgradeTo24RepairsEntriesThatItsCheckpointRestores(t *testing.T) {
 				c.appendEmptyLedgers(ledgers[1])
 				c.appendLedger(ledgerPlan{restored: restored})
 				c.appendEmptyLedgers(chain.CheckpointLedgers)
-				mustSucceed(t, c.proveLedgers())
+				require.NoError(t, c.proveLedgers())
 			})
 		}
 	}
@@ -348,6 +349,6 @@ func TestArchivedEntryIsCreatedOnlyAfterItsRestoration(t *testing.T) {
 		t.Errorf("expected an invalid change, actual %v", err)
 	}
 	changes.begin(evictionLedger, 23)
-	mustSucceed(t, applyChanges(xdr.LedgerEntryChangeTypeLedgerEntryRestored, xdr.LedgerEntryChangeTypeLedgerEntryRemoved))
-	mustSucceed(t, applyChanges(xdr.LedgerEntryChangeTypeLedgerEntryCreated))
+	require.NoError(t, applyChanges(xdr.LedgerEntryChangeTypeLedgerEntryRestored, xdr.LedgerEntryChangeTypeLedgerEntryRemoved))
+	require.NoError(t, applyChanges(xdr.LedgerEntryChangeTypeLedgerEntryCreated))
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -23,7 +25,7 @@ import (
 
 func getProcessorTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -44,12 +46,12 @@ func BenchmarkProveChain(b *testing.B) {
 	if directory == "" {
 		generated := generatortest.GenerateFrom(b, generatortest.NewPublicParameters(2047, 100))
 		directory = generated.Directory
-		requireNoError(b, lake.Generate(b.Context(), generated.Manifest, lake.GetDirectory(directory), chain.CheckpointLedgers, nil))
+		require.NoError(b, lake.Generate(b.Context(), generated.Manifest, lake.GetDirectory(directory), chain.CheckpointLedgers, nil))
 	}
 	manifest, err := generator.ReadManifest(directory)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	pool, err := mirror.NewPool(mirror.Config{Mirrors: []protocol.MirrorConfig{{URL: generator.GetArchiveDirectory(directory)}}})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer pool.Close()
 	lakeDirectory, start := lake.GetDirectory(directory), chain.Sequence(0)
 	if manifest.Chain.NeedsMeta() {
@@ -57,16 +59,16 @@ func BenchmarkProveChain(b *testing.B) {
 	}
 	source := datalake.NewSource(manifest.Passphrase)
 	defer source.Close()
-	requireNoError(b, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: lakeDirectory}}}))
+	require.NoError(b, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: lakeDirectory}}}))
 	buckets, err := bucketlist.OpenDirectory(b.TempDir(), bucketlist.DirectoryOptions{MaxUnreferencedBytes: 1})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	fetchHeaders := func(ctx context.Context, checkpoint chain.Sequence) ([]chain.Ledger, error) {
 		ledgers, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: checkpoint})
 		return ledgers, err
 	}
 	getHeaders := func(checkpoint chain.Sequence) []chain.Ledger {
 		ledgers, err := fetchHeaders(b.Context(), checkpoint)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		return ledgers
 	}
 	var startLedger *chain.Ledger
@@ -81,13 +83,13 @@ func BenchmarkProveChain(b *testing.B) {
 	var processorTime time.Duration
 	for b.Loop() {
 		session, err := prover.Open(b.Context(), startLedger)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		processorTime -= getProcessorTime(b)
 		for checkpoint := (start + 1).Checkpoint(); checkpoint <= last; checkpoint += chain.CheckpointLedgers {
 			input := getHeaders(checkpoint)
-			requireNoError(b, source.GetMeta(b.Context(), input))
+			require.NoError(b, source.GetMeta(b.Context(), input))
 			batch, err := session.Advance(b.Context(), input, last)
-			requireNoError(b, err)
+			require.NoError(b, err)
 			batch.Snapshot.Release()
 			for _, ledger := range batch.Ledgers {
 				transactionCount, metaBytes = transactionCount+archive.CountResults(ledger.Results), metaBytes+len(ledger.Meta)

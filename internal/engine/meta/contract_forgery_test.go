@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine/meta/effects"
 	"ledgersync/internal/query/statement"
@@ -22,18 +23,18 @@ import (
 // listContractRows returns what ledger adds to the statement of the balance that previous has before it.
 func listContractRows(t *testing.T, ledger *chain.Ledger, networkID chain.Hash, previous *ledgermeta.Change) []statement.Row {
 	transactions, err := ledgerview.GetTransactions(ledger, networkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	scope := statement.ContractScope{Holder: movement.NewContractAddress(*ledgerview.GetBalanceHolder(previous.Key))}
 	activity, err := statement.ExtractContractActivity(scope, ledger.Sequence, 0, transactions, networkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	held, err := movement.ParseContractBalance(previous.Entry)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	contractID, _ := ledgerview.GetDataContract(previous.Key)
 	reconciler := statement.ContractReconciler{
 		Holdings: []statement.Holding{{ContractID: contractID, Amount: new(big.Int).Set(held.Stroops)}}, IsFiltered: true,
 	}
 	rows, err := reconciler.AppendRows(nil, activity)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return rows
 }
 
@@ -61,17 +62,17 @@ func TestForgedBalanceOfAContractDoesNotReachItsStatement(t *testing.T) {
 	t.Parallel()
 	parameters := generatortest.NewContractParameters(400, 10)
 	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	networkID, forgedCount := archive.ComputeNetworkID(generator.GetPassphrase(parameters)), 0
 	for range parameters.Ledgers {
 		closed, err := stream.CloseLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if closed.Snapshot.Release(); closed.Sequence == 1 {
 			continue
 		}
 		ledger, err := ledgermeta.Canonicalize(closed.Meta)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f, forged := &forger{t: t}, ledger
 		f.reset(&ledger)
 		values := f.findUpdatedBalance()
@@ -102,12 +103,12 @@ func TestForgedBalanceOfAContractDoesNotReachItsStatement(t *testing.T) {
 
 func encodeBaseFeeUpgrade(t *testing.T) []byte {
 	encoded, err := xdr.LedgerUpgrade{Type: xdr.LedgerUpgradeTypeLedgerUpgradeBaseFee, NewBaseFee: new(xdr.Uint32(100))}.MarshalBinary()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return encoded
 }
 
 func getApplyVersion(t *testing.T, ledger *chain.Ledger) uint32 {
 	header, err := archive.ParseHeader(ledger.Header)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return header.GetApplyVersion()
 }

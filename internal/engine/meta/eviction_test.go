@@ -8,38 +8,32 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
-func mustSucceed(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // encodeCode returns a contract code entry with the given number in its hash, and its key.
 func encodeCode(t *testing.T, number uint32, ledger chain.Sequence, sizeBytes int) (entry, key []byte) {
 	code := &xdr.ContractCodeEntry{Code: make([]byte, sizeBytes)}
 	binary.LittleEndian.PutUint32(code.Hash[:], number)
 	entry, err := xdr.LedgerEntry{LastModifiedLedgerSeq: xdr.Uint32(ledger), Data: xdr.LedgerEntryData{Type: xdr.LedgerEntryTypeContractCode, ContractCode: code}}.MarshalBinary()
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	key, err = bucketlist.AppendKey(nil, entry)
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	return entry, key
 }
 
 // readBuckets returns the content of each non-empty bucket of list.
 func readBuckets(t *testing.T, list *bucketlist.List, contents map[chain.Hash][]byte) map[bucketlist.BucketID][]byte {
 	levels, buckets, err := list.GetSnapshot()
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	for _, bucket := range buckets {
 		var content bytes.Buffer
 		_, err := bucket.WriteTo(&content)
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		contents[bucket.Hash()] = content.Bytes()
 		bucket.Release()
 	}
@@ -70,10 +64,10 @@ func scanByRecord(t *testing.T, buckets map[bucketlist.BucketID][]byte, previous
 		content := buckets[iterator.BucketID]
 		for len(content) > int(iterator.offset) && binary.BigEndian.Uint32(content[8:]) >= versionWithSoroban {
 			record, _, err := archive.SplitRecord(content[iterator.offset:])
-			mustSucceed(t, err)
+			require.NoError(t, err)
 			iterator.offset += int64(archive.RecordMarkBytes + len(record))
 			var decoded xdr.BucketEntry
-			if mustSucceed(t, decoded.UnmarshalBinary(record)); decoded.LiveEntry != nil {
+			if require.NoError(t, decoded.UnmarshalBinary(record)); decoded.LiveEntry != nil {
 				if key, _ := bucketlist.AppendKey(nil, record[4:]); isExpired(key) && evicted[string(key)] == nil {
 					if evicted[string(key)] = record[4:]; len(evicted) == int(settings.MaxEntriesToArchive) {
 						return iterator, evicted
@@ -132,7 +126,7 @@ func TestEvictionScanAgreesWithAScanByRecord(t *testing.T) {
 			if random.IntN(5) == 0 {
 				change = bucketlist.Change{Kind: bucketlist.Dead, Data: key}
 			}
-			mustSucceed(t, list.AddBatch(ledger, version, []bucketlist.Change{change}))
+			require.NoError(t, list.AddBatch(ledger, version, []bucketlist.Change{change}))
 		}
 		if len(iterators) < 10 || scanSize >= 2000 && limitedCount == 0 {
 			t.Errorf("scan size %d: only %d distinct iterators, and %d scans at the eviction limit", scanSize, len(iterators), limitedCount)
@@ -150,7 +144,7 @@ func TestArchiveRepairsAreFoundAtTheNextCheckpoint(t *testing.T) {
 	t.Parallel()
 	for _, upgradeLedger := range []chain.Sequence{320, 371, 383} {
 		hotArchive, err := bucketlist.RestoreHotArchive(t.Context(), nil, 10, archive.Levels{}, nil)
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		var beforeUpgrade *bucketlist.List
 		var expected []bucketlist.Change
 		for ledger := chain.Sequence(11); ledger <= upgradeLedger.Checkpoint(); ledger++ {
@@ -166,10 +160,10 @@ func TestArchiveRepairsAreFoundAtTheNextCheckpoint(t *testing.T) {
 			if ledger == upgradeLedger {
 				beforeUpgrade, changes = hotArchive.Clone(), append(changes, expected...)
 			}
-			mustSucceed(t, hotArchive.AddHotArchiveBatch(ledger, version, changes))
+			require.NoError(t, hotArchive.AddHotArchiveBatch(ledger, version, changes))
 		}
 		actual, err := listRewrittenEntries(beforeUpgrade, hotArchive, recentLevelCount)
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		for _, change := range actual {
 			if len(change.Data) != len(expected[0].Data) {
 				t.Errorf("upgrade in ledger %d: entry %x is not a repair", upgradeLedger, change.Data)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/meta"
@@ -35,7 +36,7 @@ func TestForgedFinalTTLIsRefused(t *testing.T) {
 	forgeryCount := 0
 	for _, recorded := range laketest.ReadChains(t, "meta-chains/unit-protocol-26-soroban*.zst") {
 		prover, err := meta.NewProver(archive.ComputeNetworkID(recorded.Passphrase), recorded.Genesis.Version, recorded.Genesis.Entries)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var previous map[string][]byte
 		for _, ledger := range recorded.Ledgers {
 			if ledger.Sequence == 1 {
@@ -56,9 +57,9 @@ func TestForgedFinalTTLIsRefused(t *testing.T) {
 					forgeryCount++
 				}
 			}
-			requireNoError(t, prover.Prove(&ledger))
+			require.NoError(t, prover.Prove(&ledger))
 			previous, err = ledgerview.GetFinalEntries(ledger.Meta, func(key []byte) bool { return xdr.LedgerKeyView(key).MustType() == xdr.LedgerEntryTypeTtl })
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		prover.Close()
 	}
@@ -74,8 +75,8 @@ func TestEvictionsOfThePublicNetworkAreAccepted(t *testing.T) {
 		for _, ledger := range recorded.Ledgers {
 			var parsed ledgermeta.Ledger
 			header, err := archive.ParseHeader(ledger.Header)
-			requireNoError(t, errors.Join(err, parsed.Parse(ledger.Meta)))
-			requireNoError(t, meta.CheckEvictedKeys(header.Version, parsed.EvictedKeys))
+			require.NoError(t, errors.Join(err, parsed.Parse(ledger.Meta)))
+			require.NoError(t, meta.CheckEvictedKeys(header.Version, parsed.EvictedKeys))
 			keyCount += len(parsed.EvictedKeys)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/meta"
@@ -36,14 +37,14 @@ type forger struct {
 type forgery func(f *forger, index int) bool
 
 func (f *forger) reset(ledger *chain.Ledger) {
-	requireNoError(f.t, f.Parse(bytes.Clone(ledger.Meta)))
+	require.NoError(f.t, f.Parse(bytes.Clone(ledger.Meta)))
 	_, err := f.Verify()
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 // listValues returns the values of key in order of effect. After the first, each value that is written and its next STATE form a pair.
 func (f *forger) listValues(key []byte) (values []*ledgermeta.Change) {
-	requireNoError(f.t, f.VisitChanges(func(changes *[]ledgermeta.Change) error {
+	require.NoError(f.t, f.VisitChanges(func(changes *[]ledgermeta.Change) error {
 		for index := range *changes {
 			if change := &(*changes)[index]; bytes.Equal(change.Key, key) {
 				values = append(values, change)
@@ -66,7 +67,7 @@ func (f *forger) editValues(first, last *ledgermeta.Change, edit func(*xdr.Ledge
 	}
 	for _, value := range values[start : end+1] {
 		var entry xdr.LedgerEntry
-		requireNoError(f.t, entry.UnmarshalBinary(value.Entry))
+		require.NoError(f.t, entry.UnmarshalBinary(value.Entry))
 		edit(&entry.Data)
 		value.Entry = laketest.Encode(f.t, entry)
 	}
@@ -123,7 +124,7 @@ func insertTransientEntry(data xdr.LedgerEntryData) forgery {
 		}
 		entry := laketest.Encode(f.t, xdr.LedgerEntry{Data: data})
 		key, err := bucketlist.AppendKey(nil, entry)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		addChanges(&first[0], ledgermeta.Change{Type: xdr.LedgerEntryChangeTypeLedgerEntryCreated, Key: key, Entry: entry})
 		addChanges(&last[0], ledgermeta.Change{Type: xdr.LedgerEntryChangeTypeLedgerEntryState, Key: key, Entry: entry}, ledgermeta.Change{Type: xdr.LedgerEntryChangeTypeLedgerEntryRemoved, Key: key})
 		return true
@@ -208,10 +209,10 @@ func tryForgeries(t *testing.T, prover *meta.Prover, ledgers []chain.Ledger, net
 		}
 		f := &forger{t: t}
 		stored, err := ledgerview.GetTransactions(&ledger, networkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index := range stored {
 			decoded, err := movement.Parse(&stored[index], networkID)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			f.decoded = append(f.decoded, decoded)
 		}
 		// Before protocol 8, operations could create lumens.
@@ -235,7 +236,7 @@ func tryForgeries(t *testing.T, prover *meta.Prover, ledgers []chain.Ledger, net
 				clone.Close()
 			}
 		}
-		requireNoError(t, prover.Prove(&ledger))
+		require.NoError(t, prover.Prove(&ledger))
 	}
 }
 
@@ -251,20 +252,20 @@ func requireEveryForgery(t *testing.T, forgeries map[string]forgery, counts map[
 func generateLedgers(t *testing.T, ledgerCount chain.Sequence, transactionsPerLedger float64) (*meta.Prover, []chain.Ledger, string) {
 	parameters := generatortest.NewPublicParameters(ledgerCount, transactionsPerLedger)
 	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	var ledgers []chain.Ledger
 	for range parameters.Ledgers {
 		closed, err := stream.CloseLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		closed.Snapshot.Release()
 		ledgers = append(ledgers, closed.Ledger)
 	}
 	passphrase := generator.GetPassphrase(parameters)
 	root, err := replay.ComputeGenesisEntry(passphrase)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	prover, err := meta.NewProver(archive.ComputeNetworkID(passphrase), 0, [][]byte{root})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(prover.Close)
 	return prover, ledgers[1:], passphrase
 }
@@ -296,7 +297,7 @@ func TestForgeriesOfRecordedChainsAreRefused(t *testing.T) {
 	for _, recorded := range slices.Concat(laketest.ReadChains(t, "meta-chains/unit-protocol-2*.zst"), laketest.ReadChains(t, "horizon-chains/protocol-10/*.zst")) {
 		networkID := archive.ComputeNetworkID(recorded.Passphrase)
 		prover, err := meta.NewProver(networkID, recorded.Genesis.Version, recorded.Genesis.Entries)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		tryForgeries(t, prover, recorded.Ledgers, networkID, forgeries, counts)
 		prover.Close()
 	}
@@ -310,7 +311,7 @@ func TestValuesThatResultsLackFollowFromTheEnvelopes(t *testing.T) {
 		for index := range changes {
 			if change := &changes[index]; change.Entry != nil {
 				var entry xdr.LedgerEntry
-				requireNoError(f.t, entry.UnmarshalBinary(change.Entry))
+				require.NoError(f.t, entry.UnmarshalBinary(change.Entry))
 				edit(change, &entry.Data)
 				change.Entry = laketest.Encode(f.t, entry)
 			}
@@ -348,10 +349,10 @@ func TestValuesThatResultsLackFollowFromTheEnvelopes(t *testing.T) {
 	}
 	checkLedger := func(ledger chain.Ledger, networkID chain.Hash) {
 		stored, err := ledgerview.GetTransactions(&ledger, networkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index := range stored {
 			decoded, err := movement.Parse(&stored[index], networkID)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			operationType := decoded.Envelope.Operations()[0].Body.Type
 			test, isPending := tests[operationType]
 			if !isPending || !decoded.Result.Successful() {

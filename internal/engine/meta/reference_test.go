@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/sim/lake/laketest"
@@ -14,13 +15,6 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestRecordedChainsAreProven(t *testing.T) {
 	t.Parallel()
@@ -60,8 +54,8 @@ func TestRecordedChainsAreProven(t *testing.T) {
 // listChanges returns the changes of canonical meta in order of effect.
 func listChanges(t *testing.T, canonical []byte) (all []ledgermeta.Change) {
 	var parsed ledgermeta.Ledger
-	requireNoError(t, parsed.Parse(canonical))
-	requireNoError(t, parsed.VisitChanges(func(changes *[]ledgermeta.Change) error {
+	require.NoError(t, parsed.Parse(canonical))
+	require.NoError(t, parsed.VisitChanges(func(changes *[]ledgermeta.Change) error {
 		all = append(all, *changes...)
 		return nil
 	}))
@@ -105,7 +99,7 @@ func TestChangeToAnyValueIsCaught(t *testing.T) {
 
 func mutateChain(t *testing.T, recorded *laketest.Chain, maxMutations int) {
 	prover, err := meta.NewProver(archive.ComputeNetworkID(recorded.Passphrase), recorded.Genesis.Version, recorded.Genesis.Entries)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer func() { prover.Close() }()
 	var refusedCount, equalCount, intermediateCount int
 	for index, expected := range recorded.Ledgers {
@@ -113,7 +107,7 @@ func mutateChain(t *testing.T, recorded *laketest.Chain, maxMutations int) {
 			continue
 		}
 		next := prover.Clone()
-		requireNoError(t, next.Prove(&expected))
+		require.NoError(t, next.Prove(&expected))
 		record := recorded.RecordedMeta[index]
 		for offset := 3; offset < len(record); offset += 4 * (len(record)/4/maxMutations + 1) {
 			record[offset] ^= 1

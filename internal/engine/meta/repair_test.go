@@ -13,6 +13,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -49,7 +50,7 @@ func TestTableGivesTheLedgerOfARepairedValue(t *testing.T) {
 	}
 	// The entry PropId of a contract on the public network, with the value 37 and without its ledger.
 	value, err := hex.DecodeString("000000000000000600000000000000011b2c16ac43fe9ae099873dbc691aaac956ac694f20dccc6132dce32a917cedc00000000f0000000650726f704964000000000001000000030000002500000000")
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	restored := []restoredEntry{{value: encodeValue(t, newCodeEntry(2, 99, "intact"))}, {value: value}}
 	if actual := findListedRepairs(restored); len(actual) != 1 || actual[0].candidates != (chain.Range{First: 58454481, Last: 58454481}) {
 		t.Errorf("expected one entry of ledger 58454481, actual %+v", actual)
@@ -78,7 +79,7 @@ func TestUpgradeTo24IsProvenFromEarlierMeta(t *testing.T) {
 		})}
 		t.Cleanup(s.Close)
 		for _, ledger := range c.ledgers[:len(c.ledgers)-1] {
-			mustSucceed(t, s.proveWithRepairs(t.Context(), &ledger, false))
+			require.NoError(t, s.proveWithRepairs(t.Context(), &ledger, false))
 		}
 		if actual := s.proveWithRepairs(t.Context(), &c.ledgers[len(c.ledgers)-1], false); !errors.Is(actual, expected) {
 			t.Errorf("expected the error %v, actual %v", expected, actual)

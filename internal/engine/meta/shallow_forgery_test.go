@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/stellar/bucketlist"
@@ -41,9 +42,9 @@ func (f *stateForger) recordLedger(ledger *chain.Ledger) {
 		return
 	}
 	var parsed ledgermeta.Ledger
-	requireNoError(f.t, parsed.Parse(bytes.Clone(ledger.Meta)))
+	require.NoError(f.t, parsed.Parse(bytes.Clone(ledger.Meta)))
 	f.evictedKeys = append(f.evictedKeys, parsed.EvictedKeys...)
-	requireNoError(f.t, parsed.VisitChanges(func(changes *[]ledgermeta.Change) error {
+	require.NoError(f.t, parsed.VisitChanges(func(changes *[]ledgermeta.Change) error {
 		for _, change := range *changes {
 			if change.Entry != nil {
 				f.history = append(f.history, change)
@@ -57,7 +58,7 @@ func (f *stateForger) recordLedger(ledger *chain.Ledger) {
 // replaceChange replaces one random change of changeType by the result of replace, and reports whether the ledger has one.
 func (f *stateForger) replaceChange(changeType xdr.LedgerEntryChangeType, replace func(ledgermeta.Change) []ledgermeta.Change) bool {
 	var edits []func()
-	requireNoError(f.t, f.VisitChanges(func(changes *[]ledgermeta.Change) error {
+	require.NoError(f.t, f.VisitChanges(func(changes *[]ledgermeta.Change) error {
 		for index, change := range *changes {
 			if change.Type == changeType {
 				edits = append(edits, func() { *changes = slices.Concat((*changes)[:index], replace(change), (*changes)[index+1:]) })
@@ -199,8 +200,8 @@ func (f *shallowFixture) requireEqualVerdicts(t *testing.T, ledgers chain.Range)
 				refusalCounts[name] += min(len(expected), 1)
 			}
 			forger.recordLedger(&ledger)
-			requireNoError(t, whole.Prove(new(ledger)))
-			requireNoError(t, shallow.Prove(new(ledger)))
+			require.NoError(t, whole.Prove(new(ledger)))
+			require.NoError(t, shallow.Prove(new(ledger)))
 		}
 	}
 	for name := range forger.listForgeries(0) {

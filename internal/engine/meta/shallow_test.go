@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/meta"
@@ -151,10 +152,10 @@ const shallowLastLedger = 5119
 
 func (f *shallowFixture) readCheckpoint(t *testing.T, checkpoint chain.Sequence) []chain.Ledger {
 	ledgers, err := unanchoredFiles{f.pool}.GetHeaders(t.Context(), checkpoint)
-	requireNoError(t, err)
-	requireNoError(t, f.pool.GetTransactions(t.Context(), ledgers))
+	require.NoError(t, err)
+	require.NoError(t, f.pool.GetTransactions(t.Context(), ledgers))
 	if header, _ := archive.ParseHeader(ledgers[len(ledgers)-1].Header); !replay.IsProtocolSupported(header.Version) {
-		requireNoError(t, f.lake.GetMeta(t.Context(), ledgers))
+		require.NoError(t, f.lake.GetMeta(t.Context(), ledgers))
 	}
 	return ledgers
 }
@@ -162,7 +163,7 @@ func (f *shallowFixture) readCheckpoint(t *testing.T, checkpoint chain.Sequence)
 // openSession returns a session without meta sources. With a negative maxOverlayBytes it holds every level.
 func (f *shallowFixture) openSession(t *testing.T, start chain.Sequence, maxOverlayBytes int) (engine.Session, *deepArchive) {
 	directory, err := bucketlist.OpenDirectory(t.TempDir(), bucketlist.DirectoryOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	deep := &deepArchive{Pool: f.pool, directory: directory, maxOverlayBytes: maxOverlayBytes, t: t}
 	t.Cleanup(func() {
 		deep.running.Lock()
@@ -181,7 +182,7 @@ func (f *shallowFixture) openSession(t *testing.T, start chain.Sequence, maxOver
 	ledgers := f.readCheckpoint(t, start)
 	session, err := meta.New(meta.Options{Passphrase: f.passphrase, Source: source, Meta: noSources, Executor: executor}).
 		Open(t.Context(), &ledgers[len(ledgers)-1])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(session.Close)
 	return session, deep
 }
@@ -192,12 +193,12 @@ func (f *shallowFixture) requireEqualBatches(t *testing.T, shallow engine.Sessio
 	for checkpoint := start + chain.CheckpointLedgers; checkpoint <= last; checkpoint += chain.CheckpointLedgers {
 		input := f.readCheckpoint(t, checkpoint)
 		expected, err := whole.Advance(t.Context(), input, last)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index := 0; index < len(input) && modify != nil; index++ {
 			modify(&input[index])
 		}
 		actual, err := shallow.Advance(t.Context(), input, last)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		isEqual := func(a, b chain.Ledger) bool { return bytes.Equal(a.Meta, b.Meta) && a.Method == b.Method }
 		if !slices.EqualFunc(actual.Ledgers, expected.Ledgers, isEqual) || !bytes.Equal(actual.Snapshot.State, expected.Snapshot.State) ||
 			!slices.Equal(listHashes(actual.Snapshot), listHashes(expected.Snapshot)) {
@@ -210,7 +211,7 @@ func (f *shallowFixture) requireEqualBatches(t *testing.T, shallow engine.Sessio
 
 func modifyMeta(t *testing.T, ledger *chain.Ledger, modify func(*xdr.LedgerCloseMeta)) {
 	var decoded xdr.LedgerCloseMeta
-	requireNoError(t, decoded.UnmarshalBinary(ledger.Meta))
+	require.NoError(t, decoded.UnmarshalBinary(ledger.Meta))
 	modify(&decoded)
 	ledger.Meta = laketest.Encode(t, decoded)
 }
@@ -221,11 +222,11 @@ func TestShallowSession(t *testing.T) {
 	parameters.Upgrades = []scenario.Upgrade{{0, 19}, {0.25, 20}, {0.55, 23}, {0.8, 24}, {0.9, 30}}
 	generated := generatortest.GenerateFrom(t, parameters)
 	pool, err := mirror.NewPool(mirror.Config{Mirrors: []protocol.MirrorConfig{{URL: generated.ArchiveDirectory}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	f := &shallowFixture{passphrase: generated.Manifest.Passphrase, pool: pool, lake: datalake.NewSource("")}
 	t.Cleanup(f.lake.Close)
-	requireNoError(t, f.lake.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: generated.LakeDirectory}}}))
+	require.NoError(t, f.lake.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: generated.LakeDirectory}}}))
 
 	t.Run("crosses every upgrade and rebases", func(t *testing.T) {
 		t.Parallel()
@@ -267,7 +268,7 @@ func TestShallowSession(t *testing.T) {
 			})
 			batch, err := shallow.Advance(t.Context(), input, shallowLastLedger)
 			if batch.Snapshot.Release(); len(evictedKeys) == 0 {
-				requireNoError(t, err)
+				require.NoError(t, err)
 				continue
 			}
 			if !errors.Is(err, bucketlist.ErrDeepUnavailable) || !strings.Contains(err.Error(), "the eviction scan does not reach it") {

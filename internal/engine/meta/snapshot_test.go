@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/sim/lake/laketest"
@@ -46,7 +48,7 @@ func listHashes(snapshot *chain.Snapshot) (hashes []chain.Hash) {
 func hasPersistentEviction(t *testing.T, recorded *laketest.Chain) bool {
 	return slices.ContainsFunc(recorded.Ledgers, func(ledger chain.Ledger) bool {
 		var parsed ledgermeta.Ledger
-		requireNoError(t, parsed.Parse(ledger.Meta))
+		require.NoError(t, parsed.Parse(ledger.Meta))
 		return slices.ContainsFunc(parsed.EvictedKeys, func(key []byte) bool { return key[3] == 7 }) // contract code
 	})
 }
@@ -57,17 +59,17 @@ func TestSessionFromASnapshotWithAHotArchiveEqualsOneFromGenesis(t *testing.T) {
 	recorded := chains[slices.IndexFunc(chains, func(recorded *laketest.Chain) bool { return hasPersistentEviction(t, recorded) })]
 	checkpoints := recorded.Extend(t, 319)
 	buckets, err := bucketlist.OpenDirectory(t.TempDir(), bucketlist.DirectoryOptions{MaxMemoryBucketBytes: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	noSources := datalake.NewSource("")
 	defer noSources.Close()
 	first := checkpoints[0]
 	session, err := meta.New(meta.Options{Passphrase: recorded.Passphrase, Buckets: buckets, Source: snapshotSource{Snapshot: first.Snapshot}, Meta: noSources}).
 		Open(t.Context(), &first.Ledgers[len(first.Ledgers)-1])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer session.Close()
 	for _, expected := range checkpoints[1:] {
 		actual, err := session.Advance(t.Context(), expected.Ledgers, 319)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !bytes.Equal(actual.Snapshot.State, expected.Snapshot.State) || !slices.Equal(listHashes(actual.Snapshot), listHashes(expected.Snapshot)) {
 			t.Errorf("the snapshot after ledger %d differs: expected %s, actual %s", expected.Ledgers[0].Sequence.Checkpoint(), expected.Snapshot.State, actual.Snapshot.State)
 		}
@@ -81,24 +83,24 @@ func TestHotArchiveOfARealArchiveIsContinued(t *testing.T) {
 	archives := testutil.ListReferenceArchives(t)
 	reference := archives[slices.IndexFunc(archives, func(candidate testutil.ReferenceArchive) bool { return strings.HasPrefix(candidate.Name, "futurenet") })]
 	chains, err := recording.Read(reference.Directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	recorded := chains[len(chains)-1]
 	var hotArchive *bucketlist.List
 	comparedCount := 0
 	for _, ledger := range recorded.Ledgers {
 		if hotArchive != nil {
-			requireNoError(t, hotArchive.AddHotArchiveBatch(ledger.Sequence, 25, nil))
+			require.NoError(t, hotArchive.AddHotArchiveBatch(ledger.Sequence, 25, nil))
 		}
 		if !ledger.Sequence.IsCheckpoint() {
 			continue
 		}
 		data, err := recorded.Archive.GetState(t.Context(), &ledger)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		published, err := archive.VerifyState(data, &ledger)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if hotArchive == nil {
 			hotArchive, err = bucketlist.RestoreHotArchive(t.Context(), nil, ledger.Sequence, *published.HotArchive, recorded.Archive)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer hotArchive.Close()
 		}
 		if comparedCount++; hotArchive.Hash() != published.HotArchive.ComputeHash() {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/sim/lake/laketest"
@@ -51,7 +52,7 @@ func TestStitchedMetaIsSelectedFromSourcesThatDifferInEveryLedger(t *testing.T) 
 	}
 	source := datalake.NewSource(passphrase)
 	defer source.Close()
-	requireNoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{
+	require.NoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{
 		{URL: laketest.WriteLake(t, passphrase, 64, records)}, {URL: laketest.WriteLake(t, passphrase, 8, otherRecords)}, {URL: laketest.WriteLake(t, passphrase, 1, nil)},
 	}}))
 	selector := meta.New(meta.Options{Passphrase: passphrase, Meta: source})
@@ -60,7 +61,7 @@ func TestStitchedMetaIsSelectedFromSourcesThatDifferInEveryLedger(t *testing.T) 
 		"one source": own, "the other source": other, "two changes of source": slices.Concat(other[:8], own[8:40], other[40:]), "part of a checkpoint": other[:20],
 	} {
 		closed, expected := slices.Clone(own[:len(stitched)]), computeRunningDigest(stitched)
-		requireNoError(t, selector.SelectStitchedMeta(t.Context(), closed, nil, func(digest chain.Hash) bool { return digest == expected }))
+		require.NoError(t, selector.SelectStitchedMeta(t.Context(), closed, nil, func(digest chain.Hash) bool { return digest == expected }))
 		if !slices.EqualFunc(closed, stitched, func(a, b chain.Ledger) bool { return bytes.Equal(a.Meta, b.Meta) }) {
 			t.Errorf("%s: the selected meta is not the stitched one", name)
 		}
@@ -96,7 +97,7 @@ func TestSelectedMetaIsProvenIfTheReplacedCopyGaveTheState(t *testing.T) {
 	prover, ledgers, passphrase := generateLedgers(t, 127, 5)
 	forge := func(ledger chain.Ledger, mask byte) chain.Ledger {
 		var parsed ledgermeta.Ledger
-		requireNoError(t, parsed.Parse(bytes.Clone(ledger.Meta)))
+		require.NoError(t, parsed.Parse(bytes.Clone(ledger.Meta)))
 		parsed.Transactions[0].Fee[1].Entry[balanceByte] ^= mask
 		parsed.Transactions[0].Before[0].Entry[balanceByte] ^= mask
 		ledger.Meta = parsed.Encode()
@@ -108,10 +109,10 @@ func TestSelectedMetaIsProvenIfTheReplacedCopyGaveTheState(t *testing.T) {
 			bytes.Equal(parsed.Transactions[0].Fee[1].Entry, parsed.Transactions[0].Before[0].Entry)
 	})
 	for _, ledger := range ledgers[:index] {
-		requireNoError(t, prover.Prove(&ledger))
+		require.NoError(t, prover.Prove(&ledger))
 	}
 	accepted := forge(ledgers[index], 1)
-	if requireNoError(t, prover.ProveTrusted(&accepted)); accepted.Method != chain.MethodTrustedMeta {
+	if require.NoError(t, prover.ProveTrusted(&accepted)); accepted.Method != chain.MethodTrustedMeta {
 		t.Fatalf("the forged copy: expected method %s, actual %s", chain.MethodTrustedMeta, accepted.Method)
 	}
 	unproven := accepted
@@ -129,7 +130,7 @@ func TestSelectedMetaIsProvenIfTheReplacedCopyGaveTheState(t *testing.T) {
 		closed, digest := []chain.Ledger{test.closed}, computeRunningDigest([]chain.Ledger{test.stitched})
 		closed[0].StitchedMeta = test.stitched.Meta
 		selector := meta.New(meta.Options{Passphrase: passphrase, Meta: source})
-		requireNoError(t, selector.SelectStitchedMeta(t.Context(), closed, nil, func(actual chain.Hash) bool { return actual == digest }))
+		require.NoError(t, selector.SelectStitchedMeta(t.Context(), closed, nil, func(actual chain.Hash) bool { return actual == digest }))
 		if closed[0].Method != test.expected {
 			t.Errorf("%s: expected method %s, actual %s", name, test.expected, closed[0].Method)
 		}
@@ -143,7 +144,7 @@ func TestTrustedCopyWithAWrongStateIsSelectedBesideAProvenOne(t *testing.T) {
 	records, index := make([][]byte, len(ledgers)), 0
 	for current, ledger := range ledgers {
 		var parsed ledgermeta.Ledger
-		if requireNoError(t, parsed.Parse(bytes.Clone(ledger.Meta))); len(parsed.Transactions) > 0 {
+		if require.NoError(t, parsed.Parse(bytes.Clone(ledger.Meta))); len(parsed.Transactions) > 0 {
 			parsed.Transactions[0].Fee[0].Entry[balanceByte] ^= 1
 			index = current
 		}
@@ -151,11 +152,14 @@ func TestTrustedCopyWithAWrongStateIsSelectedBesideAProvenOne(t *testing.T) {
 	}
 	source := datalake.NewSource(passphrase)
 	defer source.Close()
-	requireNoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: laketest.WriteLake(t, passphrase, 64, records)}}}))
+	require.NoError(t, source.Configure(datalake.Settings{
+		Sources: []protocol.MirrorConfig{{URL: laketest.WriteLake(t, passphrase, 64, records)}},
+	}))
 	closed, stitched := []chain.Ledger{ledgers[index]}, []chain.Ledger{ledgers[index]}
 	stitched[0].Meta = records[index]
 	selector := meta.New(meta.Options{Passphrase: passphrase, Meta: source})
-	requireNoError(t, selector.SelectStitchedMeta(t.Context(), closed, nil, func(digest chain.Hash) bool { return digest == computeRunningDigest(stitched) }))
+	require.NoError(t, selector.SelectStitchedMeta(t.Context(), closed, nil,
+		func(digest chain.Hash) bool { return digest == computeRunningDigest(stitched) }))
 	if !bytes.Equal(closed[0].Meta, records[index]) || closed[0].Method != chain.MethodTrustedMeta {
 		t.Fatalf("expected the stitched meta with method %s, actual method %s", chain.MethodTrustedMeta, closed[0].Method)
 	}

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/none"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -20,24 +22,17 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // loadInputs returns a source for the archive in directory and the input of each checkpoint of ledgers.
 func loadInputs(t *testing.T, directory string, ledgers chain.Range) (*mirror.Pool, [][]chain.Ledger) {
 	t.Helper()
 	pool, err := mirror.NewPool(mirror.Config{Mirrors: []protocol.MirrorConfig{{URL: directory}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	var inputs [][]chain.Ledger
 	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
 		input, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: checkpoint})
-		requireNoError(t, err)
-		requireNoError(t, pool.GetTransactions(t.Context(), input))
+		require.NoError(t, err)
+		require.NoError(t, pool.GetTransactions(t.Context(), input))
 		inputs = append(inputs, input)
 	}
 	return pool, inputs
@@ -49,12 +44,12 @@ func checkBatch(t *testing.T, batch chain.Batch, previous *archive.State) *archi
 	defer batch.Snapshot.Release()
 	for _, ledger := range batch.Ledgers {
 		header, err := archive.ParseHeader(ledger.Header)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = archive.VerifyResultsRecord(&header, ledger.Results)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	state, err := archive.VerifyState(batch.Snapshot.State, &batch.Ledgers[len(batch.Ledgers)-1])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if bytes.Contains(batch.Snapshot.State, []byte("output")) {
 		t.Errorf("state of ledger %d has an unproven merge output", state.CurrentLedger)
 	}
@@ -62,7 +57,7 @@ func checkBatch(t *testing.T, batch chain.Batch, previous *archive.State) *archi
 	for _, bucket := range batch.Snapshot.NewBuckets {
 		hasher := sha256.New()
 		_, err := bucket.WriteTo(hasher)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual = append(actual, chain.Hash(hasher.Sum(nil)))
 	}
 	if expected := state.ListNewBuckets(previous); !slices.Equal(expected, actual) {
@@ -81,19 +76,19 @@ func TestReferenceArchives(t *testing.T) {
 			if reference.Range.First > 1 {
 				start, inputs = &inputs[0][chain.CheckpointLedgers-1], inputs[1:]
 				data, err := pool.GetState(t.Context(), start)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				state, err = archive.ParseState(data)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			session, err := none.New(none.Options{Source: pool, SpoolDirectory: t.TempDir(), MemoryBytes: 300 << 10}).Open(t.Context(), start)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer session.Close()
 			for _, input := range inputs {
 				session.(engine.Prefetcher).Prefetch(t.Context(), input)
 			}
 			for _, input := range inputs {
 				batch, err := session.Advance(t.Context(), input, reference.Range.Last)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				state = checkBatch(t, batch, state)
 			}
 		})
@@ -105,15 +100,15 @@ func TestGeneratedChain(t *testing.T) {
 	pool, inputs := loadInputs(t, generated.ArchiveDirectory, chain.Range{First: 1, Last: 255})
 	readState := func(checkpoint chain.Sequence) []byte {
 		data, err := os.ReadFile(filepath.Join(generated.ArchiveDirectory, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return data
 	}
 	firstState, err := archive.ParseState(readState(63))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	openSession := func(t *testing.T, spoolDirectory string) engine.Session {
 		options := none.Options{Source: pool, Passphrase: firstState.NetworkPassphrase, SpoolDirectory: spoolDirectory, MemoryBytes: 1}
 		session, err := none.New(options).Open(t.Context(), nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(session.Close)
 		for _, input := range inputs {
 			session.(engine.Prefetcher).Prefetch(t.Context(), input)
@@ -126,12 +121,12 @@ func TestGeneratedChain(t *testing.T) {
 		var state *archive.State
 		for _, input := range inputs {
 			batch, err := session.Advance(t.Context(), input[:10], 255)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if len(batch.Ledgers) != 10 || batch.Snapshot != nil {
 				t.Fatalf("expected 10 ledgers and no snapshot, actual %d and %v", len(batch.Ledgers), batch.Snapshot)
 			}
 			batch, err = session.Advance(t.Context(), input[10:], 255)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if state = checkBatch(t, batch, state); !bytes.Equal(batch.Snapshot.State, readState(state.CurrentLedger)) {
 				t.Errorf("state file of ledger %d differs from the generated one", state.CurrentLedger)
 			}
@@ -150,10 +145,10 @@ func TestGeneratedChain(t *testing.T) {
 	})
 	t.Run("missing state file", func(t *testing.T) {
 		path := archive.GetCheckpointPath(archive.CategoryHistory, 127)
-		requireNoError(t, os.Remove(filepath.Join(generated.ArchiveDirectory, path)))
+		require.NoError(t, os.Remove(filepath.Join(generated.ArchiveDirectory, path)))
 		session := openSession(t, t.TempDir())
 		batch, err := session.Advance(t.Context(), inputs[0], 255)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkBatch(t, batch, nil)
 		_, err = session.Advance(t.Context(), inputs[1], 255)
 		if failure, ok := errors.AsType[*mirror.NoGoodCopyError](err); !ok || failure.Failure.Path != path {

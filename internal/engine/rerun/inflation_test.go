@@ -7,6 +7,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/engine/rerun"
@@ -16,8 +17,6 @@ import (
 
 const inflationPassphrase = "inflation network"
 
-var requireNoError = segmenttest.RequireNoError
-
 // signByRoot returns the transaction of the root account with sequenceNumber and one operation.
 func signByRoot(t *testing.T, sequenceNumber int, body xdr.OperationBody) *replay.Transaction {
 	root := keypair.Root(inflationPassphrase)
@@ -26,12 +25,12 @@ func signByRoot(t *testing.T, sequenceNumber int, body xdr.OperationBody) *repla
 		Fee:                  100, SeqNum: xdr.SequenceNumber(sequenceNumber), Operations: []xdr.Operation{{Body: body}},
 	}}}
 	hash, err := network.HashTransactionInEnvelope(envelope, inflationPassphrase)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	signature, err := root.SignDecorated(hash[:])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	envelope.V0.Signatures = []xdr.DecoratedSignature{signature}
 	parsed, err := replay.ParseTransaction(archive.ComputeNetworkID(inflationPassphrase), segmenttest.Encode(t, envelope))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return parsed
 }
 
@@ -41,10 +40,10 @@ func TestEachInflationOfALedgerStartsFromTheOneBefore(t *testing.T) {
 		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
 			t.Parallel()
 			producer, _, err := replay.NewProducer(replay.Options{Passphrase: inflationPassphrase})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer producer.Close()
 			rootEntry, err := replay.ComputeGenesisEntry(inflationPassphrase)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			upgrade := xdr.LedgerUpgrade{Type: xdr.LedgerUpgradeTypeLedgerUpgradeVersion, NewLedgerVersion: &version}
 			inflation := xdr.OperationBody{Type: xdr.OperationTypeInflation}
 			vote := xdr.OperationBody{
@@ -59,11 +58,11 @@ func TestEachInflationOfALedgerStartsFromTheOneBefore(t *testing.T) {
 			} {
 				proposal.CloseTime = 1_500_000_000 + uint64(index) // Many inflations are due.
 				ledger, _, err := producer.CloseLedger(t.Context(), proposal)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				input.Ledgers = append(input.Ledgers, ledger)
 			}
 			report := rerun.NewReport()
-			requireNoError(t, report.AddChainAfterMismatch(input))
+			require.NoError(t, report.AddChainAfterMismatch(input))
 			if actual := report.OperationsMatched["Inflation"][uint32(version)]; actual != 3 {
 				t.Errorf("expected 3 matched inflations, actual %d and the mismatches %+v", actual, report.Mismatches)
 			}

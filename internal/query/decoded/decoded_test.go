@@ -11,22 +11,20 @@ import (
 	"github.com/stellar/go-stellar-sdk/protocols/horizon/operations"
 	"github.com/stellar/go-stellar-sdk/randxdr"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
-	"ledgersync/internal/storage/segment/segmenttest"
 )
-
-var requireNoError = segmenttest.RequireNoError
 
 // readAsHorizon decodes each operation into the SDK's type for Horizon's reply.
 func readAsHorizon(t *testing.T, stored *ledgerview.Transaction, networkID chain.Hash) (described *Transaction, read []operations.Operation) {
 	described, err := DecodeTransaction(stored, networkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, fields := range described.Operations {
 		encoded, err := json.Marshal(fields)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		operation, err := operations.UnmarshalOperation(fields["type_i"].(int32), encoded)
 		if err != nil || operation.GetType() != operations.TypeNames[xdr.OperationType(operation.GetBase().TypeI)] {
 			t.Fatalf("Horizon's client cannot read %s: %v", encoded, err)
@@ -41,10 +39,10 @@ func TestRealTransactionsHaveHorizonsFields(t *testing.T) {
 		for _, recorded := range file.Chains {
 			for _, ledger := range recorded.Ledgers {
 				transactions, err := ledgerview.GetTransactions(&ledger, file.NetworkID)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				for _, stored := range transactions {
 					var envelope xdr.TransactionEnvelope
-					requireNoError(t, envelope.UnmarshalBinary(stored.Envelope))
+					require.NoError(t, envelope.UnmarshalBinary(stored.Envelope))
 					described, read := readAsHorizon(t, &stored, file.NetworkID)
 					if strings.HasSuffix(described.ResultCode, "_success") != stored.IsSuccessful() || described.SourceAccount != envelope.SourceAccount().ToAccountId().Address() {
 						t.Fatalf("transaction %s: %+v", stored.Hash, described)
@@ -97,9 +95,9 @@ func TestRandomTransactionsAreDescribed(t *testing.T) {
 		generator.Next(&envelopeShape, randxdr.LedgerCloseMetaPresets)
 		generator.Next(&resultShape, nil)
 		described, err := DecodeTransaction(&ledgerview.Transaction{Envelope: gxdr.Dump(&envelopeShape), Result: gxdr.Dump(&resultShape)}, chain.Hash{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = json.Marshal(described)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, fields := range described.Operations {
 			types[fields["type"]] = true
 		}

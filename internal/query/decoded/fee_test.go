@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -42,7 +43,7 @@ func TestFeeOfAFeeBumpIsNetOfItsRefund(t *testing.T) {
 			stored.Meta = segmenttest.Encode(t, xdr.TransactionMeta{V: 4, V4: &xdr.TransactionMetaV4{TxChangesAfter: newChanges(4000, 4200)}})
 		}
 		described, err := DecodeTransaction(&stored, chain.Hash{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if described.FeeCharged != test.expected {
 			t.Errorf("%s: fee_charged: expected %d, actual %d", name, test.expected, described.FeeCharged)
 		}

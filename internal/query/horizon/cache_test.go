@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -30,7 +32,7 @@ func TestCacheKeepsOnlyWholeLedgersWithinItsCapacity(t *testing.T) {
 	ascending.Advance(NewTransactionID(6, 0) + 1)
 	var actual []ID
 	for record, err := range cache.GetLedger(&ascending, 6).ListRecords(ascending) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual = append(actual, record.ID-NewTransactionID(6, 0))
 	}
 	if expected := []ID{2, 3}; !slices.Equal(expected, actual) {

@@ -4,23 +4,24 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
-	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs/memfs"
 )
 
 // listParticipantKeys returns the index keys under which the exact rule needs ledger, and the accounts that it names.
 func listParticipantKeys(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) (keys map[index.Key]bool, accounts map[[32]byte]bool) {
 	transactions, err := ledgerview.GetTransactions(ledger, networkID)
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	keys, accounts = map[index.Key]bool{}, map[[32]byte]bool{}
 	records := NewLedger(LedgerContent{Sequence: ledger.Sequence, Transactions: transactions}, networkID)
 	for i := range transactions {
 		parsed, err := records.transactions[i].parse()
-		segmenttest.RequireNoError(t, err)
+		require.NoError(t, err)
 		newVisitor := func(role index.Role) accountVisitor {
 			return func(account [32]byte) {
 				accounts[account] = true
@@ -45,15 +46,15 @@ func listParticipantKeys(t *testing.T, ledger *chain.Ledger, networkID chain.Has
 func indexLedgers(t *testing.T, ledgers []chain.Ledger, networkID chain.Hash) *index.Snapshot {
 	builder := index.NewBuilder(networkID)
 	for i := range ledgers {
-		segmenttest.RequireNoError(t, builder.AddLedger(&ledgers[i]))
+		require.NoError(t, builder.AddLedger(&ledgers[i]))
 	}
 	var run bytes.Buffer
-	segmenttest.RequireNoError(t, builder.Finish(&run))
+	require.NoError(t, builder.Finish(&run))
 	merged, err := index.Open(index.Options{FS: memfs.New(), Directory: "/index"}, nil)
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = merged.Close() })
 	id := index.SegmentID{Range: chain.Range{First: ledgers[0].Sequence, Last: ledgers[len(ledgers)-1].Sequence}}
-	segmenttest.RequireNoError(t, merged.Add(id, run.Bytes()))
+	require.NoError(t, merged.Add(id, run.Bytes()))
 	snapshot := merged.Acquire()
 	t.Cleanup(snapshot.Release)
 	return snapshot
@@ -71,7 +72,7 @@ func TestIndexHasEveryParticipantAndFewOthers(t *testing.T) {
 					for variant := range 6 {
 						key, hitCount := index.NewParticipantKey(account, index.RoleTransaction<<(variant/2), variant%2 == 0), 0
 						for _, err := range snapshot.Search(key, chain.Range{First: ledger.Sequence, Last: ledger.Sequence}, index.Ascending) {
-							segmenttest.RequireNoError(t, err)
+							require.NoError(t, err)
 							hitCount++
 						}
 						if expected[key] && hitCount == 0 {

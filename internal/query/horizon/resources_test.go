@@ -15,36 +15,30 @@ import (
 	"github.com/stellar/go-stellar-sdk/protocols/horizon/operations"
 	"github.com/stellar/go-stellar-sdk/randxdr"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newMuxedAccount(t *testing.T, name string, id uint64) xdr.MuxedAccount {
 	account, err := xdr.MuxedAccountFromAccountId(keypair.Root(name).Address(), id)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return account
 }
 
 // encodeFailed returns the JSON of the records of a failed transaction.
 func encodeFailed(t *testing.T, envelope xdr.TransactionEnvelope, collection Collection) (records []string) {
 	encoded, err := envelope.MarshalBinary()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	failure := xdr.TransactionResultResult{Code: xdr.TransactionResultCodeTxInsufficientFee}
 	result, err := xdr.TransactionResult{FeeCharged: 7, Result: failure}.MarshalBinary()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content := LedgerContent{Sequence: 5, Transactions: []ledgerview.Transaction{{Hash: chain.Hash{1}, Envelope: encoded, Result: result}}}
 	selection := NewSelection(collection)
 	selection.IncludesFailed = true
 	for record, err := range NewLedger(content, network.ID("test")).ListRecords(selection) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		text := record.AppendJSON(nil, "http://host")
 		if !json.Valid(text) || slices.Contains(text, '\n') {
 			t.Fatalf("expected one line of JSON, actual %s", text)
@@ -78,7 +72,7 @@ func TestFeeBumpWithMuxedAccountsAndPreconditions(t *testing.T) {
 		Operations: []xdr.Operation{{Body: xdr.OperationBody{Type: xdr.OperationTypeAccountMerge, Destination: &payer}}},
 	})
 	innerHash, err := network.HashTransactionInEnvelope(inner, "test")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	envelope := xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTxFeeBump, FeeBump: &xdr.FeeBumpTransactionEnvelope{
 		Tx: xdr.FeeBumpTransaction{FeeSource: payer, Fee: 900, InnerTx: xdr.FeeBumpTransactionInnerTx{Type: inner.Type, V1: inner.V1}},
 	}}
@@ -101,7 +95,7 @@ func TestEveryOperationTypeHasARecord(t *testing.T) {
 		var operation xdr.Operation
 		shape := &gxdr.Operation{}
 		generator.Next(shape, nil)
-		requireNoError(t, gxdr.Convert(shape, &operation))
+		require.NoError(t, gxdr.Convert(shape, &operation))
 		envelope := newEnvelope(xdr.Transaction{SourceAccount: newMuxedAccount(t, "source", 1), Operations: []xdr.Operation{operation}})
 		requireFields(t, encodeFailed(t, envelope, Operations)[0], `"type":"`+operations.TypeNames[operation.Body.Type]+`"`, `!"begin_sponsor"`)
 		seenTypes[operation.Body.Type] = true

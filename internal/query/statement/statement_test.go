@@ -11,6 +11,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/query/statement"
 	"ledgersync/internal/sim/recording/recordingtest"
@@ -18,10 +19,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
-	"ledgersync/internal/storage/segment/segmenttest"
 )
-
-var requireNoError = segmenttest.RequireNoError
 
 // decodeBalance uses the SDK's decoder, which the product does not.
 func decodeBalance(t *testing.T, encoded []byte) int64 {
@@ -29,7 +27,7 @@ func decodeBalance(t *testing.T, encoded []byte) int64 {
 	if encoded == nil {
 		return 0
 	}
-	if requireNoError(t, entry.UnmarshalBinary(encoded)); entry.Data.Account != nil {
+	if require.NoError(t, entry.UnmarshalBinary(encoded)); entry.Data.Account != nil {
 		return int64(entry.Data.Account.Balance)
 	}
 	return int64(entry.Data.TrustLine.Balance)
@@ -39,9 +37,9 @@ func decodeBalance(t *testing.T, encoded []byte) int64 {
 // state holds the balances that earlier ledgers left, by LedgerKey.
 func checkLedger(t *testing.T, ledger *chain.Ledger, networkID chain.Hash, state map[string]int64) (allRows []statement.Row) {
 	transactions, err := ledgerview.GetTransactions(ledger, networkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	final, err := ledgerview.GetFinalEntries(ledger.Meta, ledgerview.IsBalanceKey)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	keysByAccount := map[[32]byte][]string{}
 	for key := range final {
 		owner, _ := ledgerview.GetOwner([]byte(key))
@@ -49,7 +47,7 @@ func checkLedger(t *testing.T, ledger *chain.Ledger, networkID chain.Hash, state
 	}
 	for account, keys := range keysByAccount {
 		activity, err := statement.ExtractActivity(statement.Scope{Account: account}, ledger.Sequence, 0, transactions, networkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		rows, err := statement.NewSparseReconciler(func(asset ledgerview.Asset, _ chain.Sequence) (int64, error) {
 			key := ledgerview.EncodeBalanceKey(account, asset)
 			if balance, isKnown := state[string(key)]; isKnown {
@@ -57,7 +55,7 @@ func checkLedger(t *testing.T, ledger *chain.Ledger, networkID chain.Hash, state
 			}
 			return decodeBalance(t, final[string(key)]), nil // the ledger did not change it
 		}).AppendRows(nil, activity)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, key := range keys {
 			balance, isKnown := state[key]
 			for _, row := range rows {
@@ -92,7 +90,7 @@ func TestRowsOfRealLedgersAddUpWithoutAdjustmentsFromProtocol8(t *testing.T) {
 				}
 				for _, ledger := range recorded.Ledgers {
 					header, err := archive.ParseHeader(ledger.Header)
-					requireNoError(t, err)
+					require.NoError(t, err)
 					for _, row := range checkLedger(t, &ledger, file.NetworkID, state) {
 						if row.Type == statement.TypeAdjustment && (header.Version >= 8 || !slices.Contains([]chain.Sequence{7320888, 9652679, 9710976, 9722383}, row.Ledger)) {
 							t.Errorf("protocol %d: transaction %s has an adjustment of %d %s", header.Version, row.Hash, row.Amount, row.Asset)
@@ -121,12 +119,12 @@ func TestRowsThatContradictABalanceAreAnError(t *testing.T) {
 	source := recordingtest.Read(t, "ledger-close-meta/pubnet-protocol-11.xdr.zst")
 	ledger := source.Chains[0].Ledgers[0]
 	transactions, err := ledgerview.GetTransactions(&ledger, source.NetworkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transaction, err := movement.Parse(&transactions[0], source.NetworkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	scope := statement.Scope{Account: transaction.GetOperationSource(0).Key}
 	activity, err := statement.ExtractActivity(scope, ledger.Sequence, 0, transactions, source.NetworkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := statement.NewReconciler([]statement.Row{{Asset: ledgerview.NativeAsset, Balance: -1}}, "").AppendRows(nil, activity); !errors.Is(err, statement.ErrUnbalanced) {
 		t.Errorf("wrong opening balance: expected ErrUnbalanced, actual %v", err)
 	}
@@ -140,9 +138,9 @@ func TestRecordInJSONGivesTheCSVOfItsRow(t *testing.T) {
 	for _, memo := range []string{"", "007", "a\xffb", "\ufffd", "=\"\x00\u2028"} {
 		row := &statement.Row{Ledger: 5, Hash: chain.Hash{2}, Type: movement.TypePayment, Asset: ledgerview.NativeAsset, Amount: -3, Balance: 4, Memo: memo, IsMuxed: true}
 		encoded, err := json.Marshal(formatter.FormatRecord(row))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var record statement.Record
-		requireNoError(t, json.Unmarshal(encoded, &record))
+		require.NoError(t, json.Unmarshal(encoded, &record))
 		if expected, actual := formatter.AppendCSV(nil, row), formatter.AppendRecordCSV(nil, &record); !slices.Equal(actual, expected) {
 			t.Errorf("memo %q: expected %q, actual %q", memo, expected, actual)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/processors/token_transfer"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/engine/replay"
@@ -23,24 +24,17 @@ import (
 	"ledgersync/internal/stellar/sep54"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // visitLedgers closes a chain and calls visit with each ledger after genesis and its decoded meta.
 func visitLedgers(t *testing.T, parameters scenario.Chain, visit func(*generator.ClosedLedger, *xdr.LedgerCloseMeta)) {
 	t.Helper()
 	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	for range parameters.Ledgers {
 		ledger, err := stream.CloseLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var decoded xdr.LedgerCloseMeta
-		requireNoError(t, xdr.SafeUnmarshal(ledger.Meta, &decoded))
+		require.NoError(t, xdr.SafeUnmarshal(ledger.Meta, &decoded))
 		if expected, actual := parameters.GetProtocolAfter(ledger.Sequence), decoded.ProtocolVersion(); expected != actual {
 			t.Fatalf("protocol of ledger %d: expected %d, actual %d", ledger.Sequence, expected, actual)
 		}
@@ -57,18 +51,18 @@ func checkWithProverAndSDK(t *testing.T, parameters scenario.Chain) {
 	t.Helper()
 	passphrase := generator.GetPassphrase(parameters)
 	root, err := replay.ComputeGenesisEntry(passphrase)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	prover, err := meta.NewProver(archive.ComputeNetworkID(passphrase), 0, [][]byte{root})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer prover.Close()
 	visitLedgers(t, parameters, func(ledger *generator.ClosedLedger, decoded *xdr.LedgerCloseMeta) {
 		proven := ledger.Ledger
-		requireNoError(t, prover.Prove(&proven))
+		require.NoError(t, prover.Prove(&proven))
 		if !bytes.Equal(proven.Transactions, ledger.Transactions) || !bytes.Equal(proven.Results, ledger.Results) {
 			t.Fatalf("the meta of ledger %d has other records than its archive", ledger.Sequence)
 		}
 		snapshot, err := prover.GetSnapshot(passphrase)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer snapshot.Release()
 		if snapshot != nil && !bytes.Equal(snapshot.State, ledger.Snapshot.State) {
 			t.Fatalf("state file of ledger %d: expected %s, actual %s", ledger.Sequence, snapshot.State, ledger.Snapshot.State)
@@ -112,7 +106,7 @@ type contractStatistics struct {
 
 func encodeValue(t *testing.T, value interface{ MarshalBinary() ([]byte, error) }) []byte {
 	encoded, err := value.MarshalBinary()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return encoded
 }
 
@@ -138,7 +132,7 @@ func (s *contractStatistics) addLedger(t *testing.T, ledger *generator.ClosedLed
 		}
 	}
 	evicted, err := decoded.EvictedLedgerKeys()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, key := range evicted {
 		s.features[fmt.Sprintf("V%d evicts %s", decoded.V, describeKey(key))]++
 	}
@@ -268,9 +262,9 @@ func TestContractLakeHoldsTheMetaFromTheUpgradeOn(t *testing.T) {
 			}
 			return
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 		records, err := sep54.DecodeBatch(bytes.NewReader(object), config.GetBatchRange(ledger.Sequence))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if lakeBytes += int64(len(object)); !bytes.Equal(records[0], ledger.Meta) {
 			t.Errorf("the object of ledger %d differs from its meta", ledger.Sequence)
 		}

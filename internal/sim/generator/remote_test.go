@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
@@ -23,7 +25,7 @@ func startShards(t *testing.T, parameters scenario.Chain, count int) (shards []r
 	t.Helper()
 	for index := range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
 		shard := runningShard{t.TempDir(), cancel, make(chan error, 1)}
 		go func() {
@@ -48,12 +50,12 @@ func TestServedShardsEqualThoseThatCloseTheChainThemselves(t *testing.T) {
 			t.Parallel()
 			shards, urls := startShards(t, parameters, shardCount)
 			_, err := generator.GenerateWithShards(t.Context(), parameters, urls, t.TempDir(), nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for index, shard := range shards {
-				requireNoError(t, <-shard.result)
+				require.NoError(t, <-shard.result)
 				directory := t.TempDir()
 				_, err := generator.GenerateShard(t.Context(), parameters, generator.Shard{Index: index, Count: shardCount}, directory, nil)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if expected, actual := hashFiles(t, directory), hashFiles(t, shard.directory); !maps.Equal(expected, actual) {
 					t.Errorf("files of shard %d: expected %v, actual %v", index, expected, actual)
 				}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/scenario"
 )
@@ -99,10 +101,10 @@ func TestLookupsOutsideThePageCacheReadTheDisks(t *testing.T) {
 	p := newTestParameters()
 	p.StoreDiskIOPS = 100
 	cached, err := Project(t.Context(), p)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	p.StoreMemoryGB = 0
 	uncached, err := Project(t.Context(), p)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if cached.ColdLookupShare != 0 || uncached.ColdLookupShare != 1 {
 		t.Errorf("cold shares: expected 0 and 1, actual %v and %v", cached.ColdLookupShare, uncached.ColdLookupShare)
 	}
@@ -115,7 +117,7 @@ func TestContractsComeFromTheLakeAndNotFromTheMirrors(t *testing.T) {
 	p := NewMainnetParameters(MainnetLedgers / 100)
 	p.Workers, p.CrashFraction = 8, 0
 	projection, err := Project(t.Context(), p)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectNear(t, "mirror bytes without buckets", 64e6*225+660_000*headerBytes, projection.MirrorBytes-projection.MirrorBucketBytes, 0.03)
 	expectNear(t, "source bytes", 46e6*573, projection.SourceBytes, 0.03)
 	expectNear(t, "source requests", 155_426, projection.SourceRequests, 0.03)

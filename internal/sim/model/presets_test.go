@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/recording"
 	"ledgersync/internal/sim/recording/recordingtest"
@@ -18,13 +19,6 @@ import (
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/ledgercodec"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // expectNear fails unless actual is within the relative tolerance of expected.
 func expectNear(t *testing.T, name string, expected, actual, tolerance float64) {
@@ -39,8 +33,8 @@ func measureGzip(t *testing.T, content []byte) float64 {
 	var output bytes.Buffer
 	writer := gzip.NewWriter(&output)
 	_, err := writer.Write(content)
-	requireNoError(t, err)
-	requireNoError(t, writer.Close())
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
 	return float64(output.Len())
 }
 
@@ -59,10 +53,10 @@ func encodeNetChanges(t *testing.T, ledgers []chain.Ledger) []byte {
 		}
 	}}
 	for _, ledger := range ledgers {
-		requireNoError(t, ledgerview.VisitLedgerMeta(ledger.Meta, visitor))
+		require.NoError(t, ledgerview.VisitLedgerMeta(ledger.Meta, visitor))
 	}
 	content, err := set.EncodeBucket(23)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
@@ -77,7 +71,7 @@ type eraSample struct {
 func (s *eraSample) addChain(t *testing.T, recorded recording.Chain, networkID chain.Hash, exponent float64) {
 	t.Helper()
 	encoder, err := zstd.NewWriter(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var transactionsFile []byte
 	var transactionCount float64
 	for i, ledger := range recorded.Ledgers {
@@ -86,7 +80,7 @@ func (s *eraSample) addChain(t *testing.T, recorded recording.Chain, networkID c
 		s.MetaSourceBytes += float64(len(encoder.EncodeAll(recorded.RecordedMeta[i], nil)))
 	}
 	block, err := ledgercodec.AppendBlock(nil, networkID, recorded.Ledgers, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s.BlockBytes += float64(len(block))
 	s.TransactionBytes += measureGzip(t, transactionsFile)
 	s.ChangedBytes += measureGzip(t, encodeNetChanges(t, recorded.Ledgers))
@@ -108,11 +102,11 @@ func TestRecordedErasMatchTheRecordedLedgers(t *testing.T) {
 			for _, recorded := range file.Chains {
 				sample.addChain(t, recorded, file.NetworkID, exponent)
 				for i := range recorded.Ledgers {
-					requireNoError(t, builder.AddLedger(&recorded.Ledgers[i]))
+					require.NoError(t, builder.AddLedger(&recorded.Ledgers[i]))
 				}
 			}
 			var run bytes.Buffer
-			requireNoError(t, builder.Finish(&run))
+			require.NoError(t, builder.Finish(&run))
 			sample.IndexBytes += mergedIndexRatio * float64(run.Len())
 		}
 		era, name := recordedEras[eraIndex], "era of protocol "+protocols[0]+": "
@@ -168,6 +162,6 @@ func TestGeneratedSizesMatchAMeasuredSync(t *testing.T) {
 func loadScenarioParameters(t *testing.T, name string) Parameters {
 	t.Helper()
 	description, err := scenario.ReadFile("../../../scenarios/" + name + ".json")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return NewScenarioParameters(description, 0)
 }

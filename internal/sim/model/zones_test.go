@@ -1,6 +1,10 @@
 package model
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestZoneLossLeavesTheRemainingWorkToTwoThirdsOfTheMachines(t *testing.T) {
 	for limit, change := range map[Resource]func(*Parameters){
@@ -11,10 +15,10 @@ func TestZoneLossLeavesTheRemainingWorkToTwoThirdsOfTheMachines(t *testing.T) {
 		p.Workers, p.Stores, p.Zones, p.CrashFraction = 15, 15, 3, 0
 		change(&p)
 		intact, err := Project(t.Context(), p)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		p.ZoneLossFraction = 0.5
 		reduced, err := Project(t.Context(), p)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if intact.Limit != limit {
 			t.Fatalf("expected the limit %s, actual %s", limit, intact.Limit)
 		}

@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/mirrorserver"
@@ -16,28 +18,22 @@ import (
 
 func TestMirrorServesLiveLedgersFromItsLake(t *testing.T) {
 	const generatedTip, liveTip = 100, 191
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	generated := generatortest.Generate(t, generatedTip, 1)
 	for _, ledgersPerBatch := range []int{1, 64} {
 		e := &environment{manifest: generated.Manifest, mirrors: mirrorSet{lakeDirectory: t.TempDir()}}
-		requireNoError(lake.Generate(t.Context(), e.manifest, e.mirrors.lakeDirectory, ledgersPerBatch, nil))
+		require.NoError(t, lake.Generate(t.Context(), e.manifest, e.mirrors.lakeDirectory, ledgersPerBatch, nil))
 		options := network.Options{Directory: generated.Directory, PublishDirectory: t.TempDir()}
-		requireNoError(e.addLiveLake(&options, ledgersPerBatch))
+		require.NoError(t, e.addLiveLake(&options, ledgersPerBatch))
 		live, err := network.Open(t.Context(), options)
-		requireNoError(err)
+		require.NoError(t, err)
 		t.Cleanup(live.Close)
 		mirror, err := mirrorserver.New(mirrorserver.Options{
 			Directories: []string{options.PublishDirectory, generated.ArchiveDirectory}, LakeDirectory: e.mirrors.lakeDirectory,
 		})
-		requireNoError(err)
+		require.NoError(t, err)
 		t.Cleanup(mirror.Close)
 		for range liveTip - generatedTip {
-			requireNoError(live.CloseLedger(t.Context()))
+			require.NoError(t, live.CloseLedger(t.Context()))
 		}
 		config := lake.NewConfig(e.manifest.Passphrase, ledgersPerBatch)
 		for sequence := sep54.FirstLedger; sequence <= liveTip; sequence++ {
@@ -47,7 +43,7 @@ func TestMirrorServesLiveLedgersFromItsLake(t *testing.T) {
 			if err != nil {
 				t.Fatalf("batch %s: status %d, error %v", batch, reply.Code, err)
 			}
-			requireNoError(new(ledgermeta.Ledger).Parse(records[sequence-batch.First]))
+			require.NoError(t, new(ledgermeta.Ledger).Parse(records[sequence-batch.First]))
 			if closed, _ := live.GetClose(sequence); !bytes.Contains(records[sequence-batch.First], closed.Hash[:]) {
 				t.Fatalf("batch %s: the record of ledger %d lacks its hash %s", batch, sequence, closed.Hash)
 			}

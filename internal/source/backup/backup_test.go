@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/verify"
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
@@ -88,13 +90,13 @@ func TestShortSegmentsAreDeletedWhenTheirRangeIsFull(t *testing.T) {
 	requireBackup(t, startNode(t, source, 63, 70, 90), store)
 	// As files in a new store's directory, 64..80 must not hide 64..70 and 71..90.
 	found, err := clonesource.OpenDirectory(t.Context(), store.Path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	segments, err := clonesource.FetchSegments(t.Context(), found, chain.Range{First: 64, Last: 90}, t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	segments.Close()
 	requireBackup(t, startNode(t, source, 63, 127), store)
 	var keys []string
-	requireNoError(t, store.List(t.Context(), clonesource.SegmentDirectory, func(key string, _ int64) { keys = append(keys, key) }))
+	require.NoError(t, store.List(t.Context(), clonesource.SegmentDirectory, func(key string, _ int64) { keys = append(keys, key) }))
 	if len(keys) != 2 {
 		t.Errorf("expected 2 full segments, actual %v", keys)
 	}
@@ -112,7 +114,7 @@ func TestBackupLeavesForeignOutputUnmodified(t *testing.T) {
 	listBackup := func(node *nodeclient.Client, deleted ...string) map[string][]byte {
 		store := newMemoryStore(nil)
 		_, err := runBackup(t, node, store)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return deletePrefixes(store.objects, append(deleted, clonesource.ManifestKey, "versions")...)
 	}
 	node := startNode(t, source, 63, 127, 130)
@@ -195,7 +197,7 @@ func TestBackupRestoresAnObjectThatAKilledRunHasAdded(t *testing.T) {
 	for _, skipsCheck := range []bool{false, true} {
 		output := newMemoryStore(store.objects)
 		summary, err := backup.Run(t.Context(), node, backup.Options{Output: output, Concurrency: 1, SkipsCheck: skipsCheck})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireIntact(t, output, summary)
 	}
 }
@@ -215,8 +217,8 @@ func TestPrefixesOfALocationShareOneClient(t *testing.T) {
 	locations := backup.OpenLocations([]string{"s3://bucket/backups" + query})
 	for _, prefix := range []string{"daily", "weekly", "daily"} {
 		store, err := locations.OpenAllowed("s3://bucket/backups/" + prefix + query)
-		requireNoError(t, err)
-		requireNoError(t, objectstore.WriteAll(t.Context(), store, "key", nil))
+		require.NoError(t, err)
+		require.NoError(t, objectstore.WriteAll(t.Context(), store, "key", nil))
 	}
 	if clientCount.Load() != 1 {
 		t.Errorf("expected 1 client, actual %d", clientCount.Load())
@@ -225,7 +227,7 @@ func TestPrefixesOfALocationShareOneClient(t *testing.T) {
 
 func TestBackupIgnoresAnUnreadableDirectory(t *testing.T) {
 	store := &objectstore.Directory{Path: t.TempDir()}
-	requireNoError(t, os.Mkdir(filepath.Join(store.Path, "lost+found"), 0))
+	require.NoError(t, os.Mkdir(filepath.Join(store.Path, "lost+found"), 0))
 	requireBackup(t, startNode(t, newChain(t, 1), 63), store)
 }
 

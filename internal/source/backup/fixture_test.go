@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/verify"
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
@@ -24,8 +26,6 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/wire/nodeclient"
 )
-
-var requireNoError = segmenttest.RequireNoError
 
 // memoryStore is a client of a bucket without conditional writes.
 type memoryStore struct {
@@ -113,7 +113,7 @@ func startNode(t *testing.T, source *segmenttest.Chain, ends ...chain.Sequence) 
 	}
 	status := source.NewStatus(first - 1)
 	state, err := archive.ParseState(source.Snapshots[63].State)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	status.Identity.Passphrase = state.NetworkPassphrase
 	getArchive := sync.OnceValue(func() map[string][]byte { return source.WriteArchive(t) })
 	client := source.StartNode(t, status, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -161,7 +161,7 @@ func runBackup(t *testing.T, node *nodeclient.Client, output objectstore.Store) 
 func requireBackup(t *testing.T, node *nodeclient.Client, output objectstore.Store) backup.Summary {
 	t.Helper()
 	summary, err := runBackup(t, node, output)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireIntact(t, output, summary)
 	return summary
 }

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/command/verify"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/backup"
@@ -62,7 +64,7 @@ func TestBackupRepairsADamagedObject(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{Seed: 1, LedgerCount: 70, BucketBytes: 33 << 20})
 	node, original := startNode(t, source, 63, 70), newMemoryStore(nil)
 	_, err := runBackup(t, node, original)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for key, content := range original.objects {
 		if strings.HasPrefix(key, clonesource.ObjectDirectory) {
 			requireRepair(t, node, original, key, flipBit(content, 1000))
@@ -80,7 +82,7 @@ func TestSkipsCheckRereadsNoListedSegment(t *testing.T) {
 			t.Errorf("the run has read %s", key)
 		}
 	}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestForgedPendingMergeIsFoundAndRepaired(t *testing.T) {
@@ -107,7 +109,7 @@ func TestForgedPendingMergeIsFoundAndRepaired(t *testing.T) {
 	// A node that has the forged file itself cannot repair it, but its later ledgers are written.
 	store := newMemoryStore(nil)
 	_, err := runBackup(t, startNode(t, source, ends[:5]...), store)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if summary, err := runBackup(t, startNode(t, source, ends...), store); !strings.Contains(fmt.Sprint(err), "false pending merge") || summary.LedgersDone != last {
 		t.Errorf("expected %d ledgers and a false pending merge, actual %+v and error %v", last, summary, err)
 	}
@@ -151,7 +153,7 @@ func TestBadSectorInAnyKeptFileIsRepaired(t *testing.T) {
 	} {
 		node, original := startNode(t, test.source, 63, 70), newMemoryStore(nil)
 		_, err := runBackup(t, node, original)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for key, content := range deletePrefixes(original.copyObjects(), clonesource.ManifestKey, "versions") {
 			if !strings.HasPrefix(key, test.keyPrefix) {
 				continue
@@ -179,7 +181,7 @@ func TestChecksOfKeptSegmentsAreLimitedToTheCores(t *testing.T) {
 			checkCount.Add(-1)
 		}
 	}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestBadSectorInTheManifestIsRepairedOnlyByItsNode(t *testing.T) {

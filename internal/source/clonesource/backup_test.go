@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -37,39 +39,39 @@ func TestDigestWithinALargeSegmentNeedsNoTemporaryFile(t *testing.T) {
 		t.Fatalf("expected a segment above %d bytes, actual %d", maxMemoryBytes, len(file))
 	}
 	writeManifest(t, output, ledgers.Last)
-	segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, GetSegmentKey(ledgers), file))
+	require.NoError(t, objectstore.WriteAll(t.Context(), output, GetSegmentKey(ledgers), file))
 	t.Setenv("TMPDIR", filepath.Join(output.Path, "absent"))
 	digests, err := NewBackup(streamingStore{output, func(string) {}}).ListRunningDigests(t.Context(), chain.Range{First: 1, Last: 40})
-	segmenttest.RequireNoError(t, err)
-	segmenttest.RequireNoError(t, CheckRunningDigests(digests, chain.Anchor{Ledger: 40, Hash: source.ComputeContentDigest(40)}))
+	require.NoError(t, err)
+	require.NoError(t, CheckRunningDigests(digests, chain.Anchor{Ledger: 40, Hash: source.ComputeContentDigest(40)}))
 }
 
 func writeManifest(t *testing.T, output objectstore.Store, last chain.Sequence, shortSegments ...chain.Range) {
 	manifest, err := json.Marshal(Manifest{Identity: protocol.Identity{SegmentSize: 64}, End: Point{Ledger: last}, ShortSegments: shortSegments})
-	segmenttest.RequireNoError(t, err)
-	segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, ManifestKey, manifest))
+	require.NoError(t, err)
+	require.NoError(t, objectstore.WriteAll(t.Context(), output, ManifestKey, manifest))
 }
 
 func TestShortSegmentsAreReadOnceAndMayBeReplacedMeanwhile(t *testing.T) {
 	source, output := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}), &objectstore.Directory{Path: t.TempDir()}
 	full, shortSegments := chain.Range{First: 1, Last: 63}, []chain.Range{{First: 1, Last: 10}, {First: 11, Last: 11}, {First: 12, Last: 12}, {First: 13, Last: 13}}
 	for _, ledgers := range append([]chain.Range{full}, shortSegments...) {
-		segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, GetSegmentKey(ledgers), source.WriteSegment(t, ledgers)))
+		require.NoError(t, objectstore.WriteAll(t.Context(), output, GetSegmentKey(ledgers), source.WriteSegment(t, ledgers)))
 	}
 	writeManifest(t, output, 13, shortSegments...)
 	var keys []string
 	_, err := NewBackup(streamingStore{output, func(key string) { keys = append(keys, key) }}).ListRunningDigests(t.Context(), chain.Range{First: 1, Last: 13})
-	if segmenttest.RequireNoError(t, err); len(keys) != 2 {
+	if require.NoError(t, err); len(keys) != 2 {
 		t.Errorf("expected one request each for the manifest and the last segment, actual %v", keys)
 	}
 
 	segments, err := FetchSegments(t.Context(), NewBackup(streamingStore{output, func(key string) {
 		if key == GetSegmentKey(shortSegments[2]) {
 			writeManifest(t, output, full.Last)
-			segmenttest.RequireNoError(t, os.RemoveAll(filepath.Join(output.Path, key)))
+			require.NoError(t, os.RemoveAll(filepath.Join(output.Path, key)))
 		}
 	}}), chain.Range{First: 1, Last: 13}, "")
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	defer segments.Close()
 	if len(segments) != 1 || segments[0].GetRange() != full {
 		t.Errorf("expected only segment %s, actual %d segments", full, len(segments))
@@ -94,7 +96,7 @@ func TestFailureNamesTheBadSegmentOfABackup(t *testing.T) {
 				t.Errorf("beside a mirror: expected a second answer that names %s, actual %+v", key, failure)
 			}
 		}
-		segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, key, []byte("damaged")))
+		require.NoError(t, objectstore.WriteAll(t.Context(), output, key, []byte("damaged")))
 	}
 }
 

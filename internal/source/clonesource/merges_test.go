@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/objectstore"
@@ -22,13 +24,13 @@ func TestPendingMergesAreProvenByTheLedgersThatCommitThem(t *testing.T) {
 	generated := generatortest.GenerateFrom(t, generatortest.NewPublicParameters(last, 2))
 	source, output := segmenttest.ReplayChain(t, generated, last), &objectstore.Directory{Path: t.TempDir()}
 	writeSegment := func(ledgers chain.Range) {
-		segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, GetSegmentKey(ledgers), source.WriteSegment(t, ledgers)))
+		require.NoError(t, objectstore.WriteAll(t.Context(), output, GetSegmentKey(ledgers), source.WriteSegment(t, ledgers)))
 	}
 	for index := range size.Index(last) + 1 {
 		writeSegment(chain.Range{First: size.Range(index).First, Last: min(size.Range(index).Last, last)})
 	}
 	files, err := OpenDirectory(t.Context(), output.Path)
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	proveRange := func(ledgers chain.Range) error {
 		request := &protocol.CloneRequest{
 			Range: ledgers, Hash: source.GetLedger(ledgers.Last).Hash, ProofEnd: last,
@@ -41,7 +43,7 @@ func TestPendingMergesAreProvenByTheLedgersThatCommitThem(t *testing.T) {
 			request.HistoryAnchors = append(request.HistoryAnchors, chain.Anchor{Ledger: checkpoint, Hash: source.GetLedger(checkpoint).Hash})
 		}
 		segments, err := FetchSegments(t.Context(), files, ledgers, "")
-		segmenttest.RequireNoError(t, err)
+		require.NoError(t, err)
 		defer segments.Close()
 		return segments.Prove(t.Context(), protocol.Identity{Engine: engine.NameReplay, Passphrase: generated.Manifest.Passphrase, SegmentSize: size}, request,
 			History{Readers: []FileReader{files.ReadFile}, MetaReaders: []MetaReader{files.ReadMeta}, Shadows: new(segment.ShadowCache), Commits: new(CommitCache)})

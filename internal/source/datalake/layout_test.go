@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/sep54"
@@ -27,7 +29,7 @@ func fetchLedger(ctx context.Context, source *datalake.Source) error {
 
 func openConfiguredSource(t testing.TB, config protocol.MirrorConfig) *datalake.Source {
 	source := openSource(t, nil, config.URL)
-	requireNoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{config}, TransientTimeout: time.Second}))
+	require.NoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{config}, TransientTimeout: time.Second}))
 	return source
 }
 
@@ -36,13 +38,13 @@ func TestRepairedManifestIsReadAgain(t *testing.T) {
 	directory := writeLake(t, 64, nil)
 	path := filepath.Join(directory, sep54.ConfigPath)
 	manifest, err := os.ReadFile(path)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, bytes.Replace(manifest, []byte("64,"), []byte("65,"), 1), 0o644))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.Replace(manifest, []byte("64,"), []byte("65,"), 1), 0o644))
 	source := openSource(t, nil, directory)
 	if fetchLedger(t.Context(), source) == nil {
 		t.Fatal("expected a missing object")
 	}
-	requireNoError(t, os.WriteFile(path, manifest, 0o644))
+	require.NoError(t, os.WriteFile(path, manifest, 0o644))
 	testutil.WaitUntil(t, "the lake is read", func() bool { return fetchLedger(t.Context(), source) == nil })
 }
 
@@ -50,9 +52,9 @@ func TestFailedManifestRequestDoesNotFixTheLayout(t *testing.T) {
 	t.Parallel()
 	directory := writeLake(t, 64, nil)
 	manifest, err := os.ReadFile(filepath.Join(directory, sep54.ConfigPath))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	written, err := sep54.ParseConfig(manifest)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var requestCount atomic.Int32
 	source := openConfiguredSource(t, protocol.MirrorConfig{LedgersPerBatch: 64, URL: startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch path := request.URL.Path[1:]; {
@@ -73,10 +75,10 @@ func TestPathStyleIsFoundOnAServerThatForbidsAbsentObjects(t *testing.T) {
 	t.Parallel()
 	directory := writeLake(t, 64, nil)
 	manifest, err := os.ReadFile(filepath.Join(directory, sep54.ConfigPath))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	written, err := sep54.ParseConfig(manifest)
-	requireNoError(t, err)
-	requireNoError(t, os.Remove(filepath.Join(directory, sep54.ConfigPath)))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(directory, sep54.ConfigPath)))
 	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		content, err := os.ReadFile(filepath.Join(directory, request.URL.Path))
 		if err != nil {
@@ -84,7 +86,8 @@ func TestPathStyleIsFoundOnAServerThatForbidsAbsentObjects(t *testing.T) {
 		}
 		_, _ = writer.Write(content)
 	}))
-	requireNoError(t, fetchLedger(t.Context(), openConfiguredSource(t, protocol.MirrorConfig{URL: url, LedgersPerBatch: 64, BatchesPerPartition: written.BatchesPerPartition})))
+	require.NoError(t, fetchLedger(t.Context(), openConfiguredSource(t,
+		protocol.MirrorConfig{URL: url, LedgersPerBatch: 64, BatchesPerPartition: written.BatchesPerPartition})))
 }
 
 func TestFirstObjectHasTheLimitsOfAnyOther(t *testing.T) {

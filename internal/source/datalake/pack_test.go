@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/chain"
@@ -16,7 +18,7 @@ func TestOnlyTheCallerThatAsksForItGetsPackedMeta(t *testing.T) {
 	source := openSource(t, nil, writeLake(t, 128, nil))
 	expected := getLedgers()[191:255]
 	actual := slices.Clone(expected)
-	requireNoError(t, source.GetMeta(datalake.WithPacking(t.Context(), 0), actual))
+	require.NoError(t, source.GetMeta(datalake.WithPacking(t.Context(), 0), actual))
 	var packedBytes, plainBytes int
 	for index := range actual {
 		unpacked, err := ledgermeta.Unpack(actual[index].Meta)
@@ -30,7 +32,7 @@ func TestOnlyTheCallerThatAsksForItGetsPackedMeta(t *testing.T) {
 		t.Errorf("expected at most two thirds of %d bytes, actual %d", plainBytes, packedBytes)
 	}
 	cached := &getLedgers()[150]
-	requireNoError(t, source.FindMeta(t.Context(), engine.MetaRequest{Ledger: cached, Accept: func(ledger *chain.Ledger) error {
+	require.NoError(t, source.FindMeta(t.Context(), engine.MetaRequest{Ledger: cached, Accept: func(ledger *chain.Ledger) error {
 		if !bytes.Equal(ledger.Meta, cached.Meta) {
 			t.Error("the engine got packed meta from the cache")
 		}

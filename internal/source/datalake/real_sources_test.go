@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/source/datalake"
@@ -24,7 +26,7 @@ func TestLakeBackedEndpointIsRetriedAfterAnInternalError(t *testing.T) {
 	directory := generatortest.GenerateFrom(t, parameters).Directory
 	openNetwork := func(retentionLedgers int) *network.Network {
 		served, err := network.Open(t.Context(), network.Options{Directory: directory, RetentionLedgers: retentionLedgers})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { served.Close() })
 		return served
 	}
@@ -41,7 +43,7 @@ func TestLakeBackedEndpointIsRetriedAfterAnInternalError(t *testing.T) {
 			whole.ServeHTTP(writer, request)
 		}
 	}))
-	requireNoError(t, fetchAll(t, openSource(t, nil, url)))
+	require.NoError(t, fetchAll(t, openSource(t, nil, url)))
 }
 
 func TestLakeWithoutAManifestIsReadWithLayoutOptions(t *testing.T) {
@@ -50,14 +52,14 @@ func TestLakeWithoutAManifestIsReadWithLayoutOptions(t *testing.T) {
 	fetchWith := func(config protocol.MirrorConfig) error {
 		source := datalake.NewSource("")
 		defer source.Close()
-		requireNoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{config}}))
+		require.NoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{config}}))
 		return fetchAll(t, source)
 	}
 	if err := fetchWith(protocol.MirrorConfig{URL: directory, LedgersPerBatch: 64}); err == nil || !strings.Contains(err.Error(), "states ledgersPerBatch 10") {
 		t.Errorf("options that contradict the manifest: expected an error that names its layout, actual %v", err)
 	}
-	requireNoError(t, os.Remove(filepath.Join(directory, sep54.ConfigPath)))
-	requireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, os.Remove(filepath.Join(directory, sep54.ConfigPath)))
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -67,6 +69,6 @@ func TestLakeWithoutAManifestIsReadWithLayoutOptions(t *testing.T) {
 		t.Errorf("without options: expected an error that names them, actual %v", err)
 	}
 	for _, url := range []string{directory, startServer(t, http.FileServer(http.Dir(directory)))} {
-		requireNoError(t, fetchWith(protocol.MirrorConfig{URL: url, LedgersPerBatch: 10, BatchesPerPartition: 6400}))
+		require.NoError(t, fetchWith(protocol.MirrorConfig{URL: url, LedgersPerBatch: 10, BatchesPerPartition: 6400}))
 	}
 }

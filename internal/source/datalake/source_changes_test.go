@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/testutil/bubble"
 )
@@ -46,7 +47,7 @@ func TestFailoverOfEverySecondBatchLeavesOneChangeOfSource(t *testing.T) {
 			}))
 		}
 		ledgers := slices.Clone(getLedgers()[63:127])
-		requireNoError(t, openSource(t, nil, serveLake(), serveLake()).GetMeta(t.Context(), ledgers))
+		require.NoError(t, openSource(t, nil, serveLake(), serveLake()).GetMeta(t.Context(), ledgers))
 		mutex.Lock()
 		defer mutex.Unlock()
 		const maxHedgedCount = 16 // A hedge may cancel a request before it arrives.
@@ -78,7 +79,7 @@ func TestSingleFailoverIsRefetchedFromTheMainSource(t *testing.T) {
 				files.ServeHTTP(response, request)
 			}))
 		}
-		requireNoError(t, openSource(t, nil, serveLake(), serveLake()).GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
+		require.NoError(t, openSource(t, nil, serveLake(), serveLake()).GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
 		mutex.Lock()
 		defer mutex.Unlock()
 		if !isRefetched {
@@ -91,15 +92,15 @@ func TestSingleFailoverIsRefetchedFromTheMainSource(t *testing.T) {
 func writeUncompressedLake(t *testing.T) string {
 	directory := writeLake(t, 1, nil)
 	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.xdr.zst*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	decoder, err := zstd.NewReader(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer decoder.Close()
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err = decoder.DecodeAll(content, nil)
-		requireNoError(t, errors.Join(err, os.WriteFile(path, content, 0o600)))
+		require.NoError(t, errors.Join(err, os.WriteFile(path, content, 0o600)))
 	}
 	return directory
 }
@@ -121,9 +122,9 @@ func TestOneBatchFromASlowSourceDoesNotMoveItsCheckpointThere(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			files.ServeHTTP(response, request)
 		})))
-		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
+		require.NoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
 		slowCount.Store(0)
-		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
+		require.NoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
 		if actual := slowCount.Load(); actual > 16 { // It includes the search for the layout.
 			t.Errorf("requests to the slow source for a checkpoint of 64 objects: expected at most 16, actual %d", actual)
 		}
@@ -152,9 +153,9 @@ func TestFailedRefetchDoesNotMoveACheckpointToASlowSource(t *testing.T) {
 			}
 			files.ServeHTTP(response, request)
 		})))
-		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
+		require.NoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
 		slowCount.Store(0)
-		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
+		require.NoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
 		if actual := slowCount.Load(); actual > 32 {
 			t.Errorf("requests to the slow source for a checkpoint of 64 objects: expected at most 32, actual %d", actual)
 		}
@@ -179,12 +180,12 @@ func TestGapCostsTheShorterSideOfOneCheckpoint(t *testing.T) {
 		// The first checkpoint must begin at the faster lake, which lacks ledger 10.
 		gapLakeURL := serveLake(&gapLakeCount, 4*time.Millisecond, "--10.xdr.")
 		source := openSource(t, nil, gapLakeURL, serveLake(&otherCount, 6*time.Millisecond, "--2.xdr."))
-		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
+		require.NoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
 		if actual := otherCount.Load(); actual > 32 {
 			t.Errorf("requests to the other lake for a gap at ledger 10 of 63: expected at most 32, actual %d", actual)
 		}
 		gapLakeCount.Store(0)
-		requireNoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
+		require.NoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
 		if actual := gapLakeCount.Load(); actual != 0 {
 			t.Errorf("requests to the lake with the gap for the next checkpoint: expected 0, actual %d", actual)
 		}

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/engine"
@@ -53,13 +54,6 @@ var getLedgers = sync.OnceValue(func() (ledgers []chain.Ledger) {
 	return ledgers
 })
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // writeLake writes a lake whose records edit, unless it is nil, has changed. The index of a record is its ledger.
 func writeLake(t *testing.T, ledgersPerBatch int, edit func(records [][]byte)) string {
 	records := [][]byte{nil}
@@ -87,7 +81,7 @@ func openSource(t testing.TB, networkURLs []string, urls ...string) *datalake.So
 	if len(networkURLs) > 0 || strings.HasPrefix(urls[0], "http") {
 		settings.TransientTimeout = time.Minute
 	}
-	requireNoError(t, source.Configure(settings))
+	require.NoError(t, source.Configure(settings))
 	return source
 }
 
@@ -118,16 +112,16 @@ func TestEveryLayoutGivesTheLedgersOfExecution(t *testing.T) {
 	for _, ledgersPerBatch := range []int{1, 10, 64, 100, 1000} {
 		directory := writeLake(t, ledgersPerBatch, nil)
 		all = append(all, startServer(t, http.FileServer(http.Dir(directory))))
-		requireNoError(t, fetchAll(t, openSource(t, nil, directory)))
+		require.NoError(t, fetchAll(t, openSource(t, nil, directory)))
 	}
-	requireNoError(t, fetchAll(t, openSource(t, nil, all...)))
+	require.NoError(t, fetchAll(t, openSource(t, nil, all...)))
 }
 
 func TestCheckpointsOfOneBatchShareItsDownload(t *testing.T) {
 	t.Parallel()
 	source := openSource(t, nil, writeLake(t, 1000, nil))
 	for range 3 {
-		requireNoError(t, fetchAll(t, source))
+		require.NoError(t, fetchAll(t, source))
 	}
 	if count := source.GetStats()[0].FilesVerified; count > 4 {
 		t.Errorf("expected at most one download for each checkpoint of the first round, actual %d", count)
@@ -138,10 +132,12 @@ func TestLakeWithoutPartitionDirectoriesIsRead(t *testing.T) {
 	t.Parallel()
 	source := datalake.NewSource("")
 	defer source.Close()
-	requireNoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: filepath.Join(testutil.GetReferenceDirectory(t), "data-lake")}}}))
+	require.NoError(t, source.Configure(datalake.Settings{
+		Sources: []protocol.MirrorConfig{{URL: filepath.Join(testutil.GetReferenceDirectory(t), "data-lake")}},
+	}))
 	expected := laketest.ReadChains(t, "data-lake/*998*")[0]
 	actual := []chain.Ledger{{Sequence: 998, Hash: expected.Ledgers[0].Hash}}
-	if requireNoError(t, source.GetMeta(t.Context(), actual)); !bytes.Equal(actual[0].Meta, expected.RecordedMeta[0]) {
+	if require.NoError(t, source.GetMeta(t.Context(), actual)); !bytes.Equal(actual[0].Meta, expected.RecordedMeta[0]) {
 		t.Fatal("the meta differs from that of the file")
 	}
 }
@@ -155,7 +151,7 @@ func TestWrongCopiesAreRefetchedAndBlamed(t *testing.T) {
 	}
 	complement := writeLake(t, 1, func(records [][]byte) { records[30] = records[31] })
 	source := openSource(t, nil, wrong, complement)
-	requireNoError(t, fetchAll(t, source))
+	require.NoError(t, fetchAll(t, source))
 	for index, allowed := range [][]string{{"--64-127.xdr.zst", "--192-255.xdr.zst"}, {"--30.xdr.zst"}} {
 		for _, file := range source.GetStats()[index].RejectedFiles {
 			if !slices.ContainsFunc(allowed, func(suffix string) bool { return strings.HasSuffix(file.Path, suffix) }) {
@@ -169,9 +165,10 @@ func TestCopyThatTheStateRefutesIsBlamedAndReplaced(t *testing.T) {
 	t.Parallel()
 	first, second := writeLake(t, 64, nil), writeLake(t, 64, nil)
 	source := openSource(t, nil, first, second+"#trusted")
-	requireNoError(t, fetchAll(t, source))
+	require.NoError(t, fetchAll(t, source))
 	ledger, refusal := &getLedgers()[99], &engine.InvalidMetaError{Ledger: 100, Detail: "wrong state"}
-	requireNoError(t, source.FindMeta(t.Context(), engine.MetaRequest{Ledger: ledger, Rejection: refusal, Accept: func(*chain.Ledger) error { return nil }}))
+	require.NoError(t, source.FindMeta(t.Context(),
+		engine.MetaRequest{Ledger: ledger, Rejection: refusal, Accept: func(*chain.Ledger) error { return nil }}))
 	if stats := source.GetStats(); stats[0].RejectedCount+stats[1].RejectedCount != 1 {
 		t.Errorf("expected one rejected object, actual %+v", stats)
 	}
@@ -188,9 +185,9 @@ func TestMetaOfANewerProtocolAsksForAnUpgradeWithoutBlame(t *testing.T) {
 	t.Parallel()
 	source := openSource(t, nil, writeLake(t, 1, func(records [][]byte) { records[9] = append([]byte{0, 0, 0, 3}, records[9][4:]...) }))
 	header, err := archive.ParseHeader(getLedgers()[8].Header)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	newer, err := archive.NewLedger(archive.EncodeHeaderRecord(append([]byte{0, 0, 0, 99}, header.XDR[4:]...)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	err = source.GetMeta(t.Context(), []chain.Ledger{newer})
 	if _, isUnknown := errors.AsType[*archive.UnknownProtocolError](err); !isUnknown || source.GetStats()[0].RejectedCount > 0 {
 		t.Errorf("expected an unknown protocol and no blame, actual %v and %+v", err, source.GetStats())
@@ -225,7 +222,7 @@ func TestSourceOfAnotherKindOrNetworkNamesTheCause(t *testing.T) {
 func TestStellarRPCIsASourceAndTheNetworkFillsTheEnd(t *testing.T) {
 	t.Parallel()
 	served, err := network.Open(t.Context(), network.Options{Directory: generatortest.GenerateFrom(t, parameters).Directory, PublishDirectory: t.TempDir()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer served.Close()
 	const key = "0123456789abcdef0123456789abcdef"
 	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -233,7 +230,7 @@ func TestStellarRPCIsASourceAndTheNetworkFillsTheEnd(t *testing.T) {
 		served.ServeHTTP(writer, request)
 	})) + "/" + key
 	source := openSource(t, nil, url)
-	if requireNoError(t, fetchAll(t, source)); strings.Contains(source.GetStats()[0].URL, key) {
+	if require.NoError(t, fetchAll(t, source)); strings.Contains(source.GetStats()[0].URL, key) {
 		t.Errorf("the name %s shows the key", source.GetStats()[0].URL)
 	}
 	var records [][]byte
@@ -242,7 +239,7 @@ func TestStellarRPCIsASourceAndTheNetworkFillsTheEnd(t *testing.T) {
 	}
 	lagging := laketest.WriteLake(t, generator.GetPassphrase(parameters), 64, records)
 	source = openSource(t, []string{url}, lagging)
-	if requireNoError(t, fetchAll(t, source)); source.GetStats()[0].RejectedCount > 0 {
+	if require.NoError(t, fetchAll(t, source)); source.GetStats()[0].RejectedCount > 0 {
 		t.Errorf("the lagging lake is blamed: %+v", source.GetStats())
 	}
 }
@@ -264,7 +261,7 @@ func TestNameHidesAKeyInThePath(t *testing.T) {
 func TestNetworkURLsThatDifferInTheirQueryAreBothAsked(t *testing.T) {
 	t.Parallel()
 	served, err := network.Open(t.Context(), network.Options{Directory: generatortest.GenerateFrom(t, parameters).Directory, PublishDirectory: t.TempDir()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer served.Close()
 	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.RawQuery == "key=valid" {
@@ -273,20 +270,20 @@ func TestNetworkURLsThatDifferInTheirQueryAreBothAsked(t *testing.T) {
 			writer.WriteHeader(http.StatusUnauthorized)
 		}
 	}))
-	requireNoError(t, fetchAll(t, openSource(t, []string{url + "?key=revoked", url + "?key=valid"})))
+	require.NoError(t, fetchAll(t, openSource(t, []string{url + "?key=revoked", url + "?key=valid"})))
 }
 
 func TestNetworkWithoutGetNetworkSuppliesMeta(t *testing.T) {
 	t.Parallel()
 	served, err := network.Open(t.Context(), network.Options{Directory: generatortest.GenerateFrom(t, parameters).Directory, PublishDirectory: t.TempDir()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer served.Close()
 	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		request.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte("getNetwork"), []byte("getUnknown"))))
 		served.ServeHTTP(writer, request)
 	}))
-	requireNoError(t, fetchAll(t, openSource(t, []string{url})))
+	require.NoError(t, fetchAll(t, openSource(t, []string{url})))
 }
 
 // A repair searches the sources' copies for the stitched digest, which it cannot find if they alternate within a checkpoint.
@@ -307,7 +304,7 @@ func TestCheckpointComesFromOneSource(t *testing.T) {
 			}))
 		}
 		ledgers := slices.Clone(getLedgers()[63:127])
-		requireNoError(t, openSource(t, nil, serveLake(), serveLake()).GetMeta(t.Context(), ledgers))
+		require.NoError(t, openSource(t, nil, serveLake(), serveLake()).GetMeta(t.Context(), ledgers))
 		mutex.Lock()
 		defer mutex.Unlock()
 		const maxHedgedCount = 8 // A hedge may cancel a request before it arrives.

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 )
 
@@ -15,8 +17,8 @@ func TestConcurrentTransfersNeverExceedALowCap(t *testing.T) {
 	const bytesPerSecond = 62_500
 	bucket, directory := newTestBucket(t, 50_000), t.TempDir()
 	path := filepath.Join(directory, archive.GetBucketPath(bucket.hash))
-	requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-	requireNoError(t, os.WriteFile(path, bucket.file, 0o600))
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, bucket.file, 0o600))
 	synctest.Test(t, func(t *testing.T) {
 		config := newConfig(directory)
 		config.Mirrors[0].MaxMbitPerSecond = bytesPerSecond * 8 / 1e6

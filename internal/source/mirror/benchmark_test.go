@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/sim/generator/generatortest"
@@ -39,12 +40,12 @@ func listBenchmarkMirrors(megabitsPerSecond float64) []scenario.Mirror {
 func BenchmarkPools(b *testing.B) {
 	generated := generatortest.Generate(b, 100_031, 8)
 	anchors, err := archive.LoadAnchors(generated.TrustedHashesPath, nil)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	var neededBytes float64
 	for _, anchor := range anchors {
 		for _, category := range []archive.Category{archive.CategoryLedger, archive.CategoryTransactions} {
 			info, err := os.Stat(filepath.Join(generated.ArchiveDirectory, archive.GetCheckpointPath(category, anchor.Ledger)))
-			requireNoError(b, err)
+			require.NoError(b, err)
 			neededBytes += float64(info.Size())
 		}
 	}
@@ -116,6 +117,6 @@ func fetchWithPools(b *testing.B, config mirror.Config, anchors []chain.Anchor, 
 			})
 		}
 	}
-	requireNoError(b, group.Wait())
+	require.NoError(b, group.Wait())
 	return durations
 }

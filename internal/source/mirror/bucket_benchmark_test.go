@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // BenchmarkBucketFromHealthyMirrors fetches a bucket that is large enough for size requests, over loopback.
@@ -22,7 +24,7 @@ func BenchmarkBucketFromHealthyMirrors(b *testing.B) {
 			pool := newPool(b, newConfig(urls...))
 			b.SetBytes(int64(len(bucket.file)))
 			for b.Loop() {
-				requireNoError(b, pool.GetBucket(b.Context(), bucket.hash, func(content io.Reader) error {
+				require.NoError(b, pool.GetBucket(b.Context(), bucket.hash, func(content io.Reader) error {
 					_, err := io.Copy(io.Discard, content)
 					return err
 				}))

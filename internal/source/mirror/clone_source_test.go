@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -28,7 +30,7 @@ func TestCloneSourceIsPreferredForHeaderFilesUnlessItFails(t *testing.T) {
 			for index := range chain.Sequence(fileCount) {
 				file := archive.File{Category: archive.CategoryLedger, Checkpoint: (index * chain.CheckpointLedgers).Checkpoint()}
 				_, err := pool.Fetch(t.Context(), mirror.Request{File: file}, func(io.Reader) error { return nil })
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			if actual := requestCount.Load(); isSilent && actual > fileCount/4 || !isSilent && actual != fileCount {
 				t.Errorf("isSilent=%v: the clone source has received %d requests for %d files", isSilent, actual, fileCount)

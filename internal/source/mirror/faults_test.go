@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/sim/generator/generatortest"
@@ -23,7 +24,7 @@ import (
 func startMirror(t testing.TB, options mirrorserver.Options) (*mirrorserver.Server, string) {
 	t.Helper()
 	handler, err := mirrorserver.New(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := bubble.StartServer(t, handler)
 	t.Cleanup(handler.Close)
 	return handler, server.URL
@@ -70,7 +71,7 @@ func fetchCheckpoints(ctx context.Context, pool *mirror.Pool, anchors []chain.An
 func TestMirrorFaults(t *testing.T) {
 	generated := generatortest.Generate(t, 1023, 1)
 	anchors, err := archive.LoadAnchors(generated.TrustedHashesPath, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	start := func(t testing.TB, description scenario.Mirror) (*mirrorserver.Server, string) {
 		return startMirror(t, mirrorserver.Options{Directories: []string{generated.ArchiveDirectory}, Mirror: description})
 	}
@@ -82,7 +83,7 @@ func TestMirrorFaults(t *testing.T) {
 				_, faultyURL := start(t, scenario.Mirror{Faults: map[scenario.FaultKind]float64{kind: 1}})
 				_, goodURL := start(t, scenario.Mirror{LatencyMilliseconds: 5})
 				pool := newPool(t, newConfig(faultyURL, goodURL))
-				requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
+				require.NoError(t, fetchCheckpoints(t.Context(), pool, anchors))
 				if kind != scenario.FaultHTML403 && kind != scenario.FaultHTML500 {
 					testutil.WaitUntil(t, "a file is rejected", func() bool { return len(pool.GetStats()[0].RejectedFiles) > 0 })
 				} else if stats := pool.GetStats()[0]; stats.TransientErrors == 0 || stats.RejectedCount != 0 {
@@ -98,7 +99,7 @@ func TestMirrorFaults(t *testing.T) {
 				_, faultyURL := start(t, scenario.Mirror{Faults: map[scenario.FaultKind]float64{kind: 1}})
 				if kind.IsHarmless() {
 					pool := newPool(t, newConfig(faultyURL))
-					requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
+					require.NoError(t, fetchCheckpoints(t.Context(), pool, anchors))
 					if stats := pool.GetStats()[0]; stats.RejectedCount != 0 {
 						t.Errorf("expected no rejection, actual %+v", stats)
 					}
@@ -122,7 +123,7 @@ func TestMirrorFaults(t *testing.T) {
 					return len(stats.RejectedFiles) > 0 || isTransient && stats.TransientErrors > 0
 				})
 				close(faultSeen)
-				requireNoError(t, <-result)
+				require.NoError(t, <-result)
 				if stats := pool.GetStats()[0]; isTransient && stats.RejectedCount != 0 {
 					t.Errorf("expected only transient errors, actual %+v", stats)
 				}
@@ -146,7 +147,7 @@ func TestMirrorFaults(t *testing.T) {
 			bubble.Run(t, func(t *bubble.T) {
 				server, url := start(t, description)
 				pool := newPool(t, newConfig(url))
-				requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
+				require.NoError(t, fetchCheckpoints(t.Context(), pool, anchors))
 				if stats, faults := pool.GetStats()[0], server.GetCounters().Faults; stats.RejectedCount != 0 || len(faults) == 0 {
 					t.Errorf("expected faults and no rejection, actual %v and %+v", faults, stats)
 				}
@@ -184,11 +185,11 @@ func TestMirrorFaults(t *testing.T) {
 				return !slices.ContainsFunc(pool.GetStats()[1:], func(stats protocol.MirrorStats) bool { return stats.RejectedCount == 0 })
 			})
 			close(forksRejected)
-			requireNoError(t, <-result)
+			require.NoError(t, <-result)
 			for range 4 {
 				for _, anchor := range anchors {
 					_, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor})
-					requireNoError(t, err)
+					require.NoError(t, err)
 				}
 			}
 			for _, stats := range pool.GetStats()[1:] {
@@ -214,7 +215,7 @@ func TestMirrorFaults(t *testing.T) {
 		bubble.Run(t, func(t *bubble.T) {
 			_, firstURL := start(t, scenario.Mirror{MissingShard: []int{0, 2}})
 			_, secondURL := start(t, scenario.Mirror{MissingShard: []int{1, 2}})
-			requireNoError(t, fetchCheckpoints(t.Context(), newPool(t, newConfig(firstURL, secondURL)), anchors))
+			require.NoError(t, fetchCheckpoints(t.Context(), newPool(t, newConfig(firstURL, secondURL)), anchors))
 		})
 	})
 
@@ -236,7 +237,7 @@ func TestMirrorFaults(t *testing.T) {
 			}
 			server.Repair()
 			_, err = fetchInput(t.Context(), pool, anchors[1])
-			requireNoError(t, err)
+			require.NoError(t, err)
 		})
 	})
 
@@ -245,7 +246,7 @@ func TestMirrorFaults(t *testing.T) {
 		bubble.Run(t, func(t *bubble.T) {
 			_, url := start(t, scenario.Mirror{LagCheckpoints: 4})
 			pool := newPool(t, newConfig(url))
-			requireNoError(t, pool.GetRootStates(t.Context(), true)[0].Err)
+			require.NoError(t, pool.GetRootStates(t.Context(), true)[0].Err)
 			for _, anchor := range slices.Backward(anchors[len(anchors)-4:]) {
 				_, err := fetchInput(t.Context(), pool, anchor)
 				requireNoGoodCopy(t, err, protocol.AnswerMissing)

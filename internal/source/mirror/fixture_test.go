@@ -10,19 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func startServer(t testing.TB, handler http.HandlerFunc) string {
 	return bubble.StartServer(t, handler).URL
@@ -39,7 +34,7 @@ func newConfig(urls ...string) mirror.Config {
 func newPool(t testing.TB, config mirror.Config) *mirror.Pool {
 	t.Helper()
 	pool, err := mirror.NewPool(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	return pool
 }
@@ -74,7 +69,7 @@ func newTestBucket(t testing.TB, sizeBytes int) *testBucket {
 
 func compressBytes(t testing.TB, content []byte) []byte {
 	var file bytes.Buffer
-	requireNoError(t, archive.WriteBucketFile(&file, bytes.NewReader(content)))
+	require.NoError(t, archive.WriteBucketFile(&file, bytes.NewReader(content)))
 	return file.Bytes()
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/testutil/bubble"
 )
@@ -40,7 +42,7 @@ func TestNeedlessHedgeEndsBeforeTheFile(t *testing.T) {
 				t.Error("expected the hedge to be cancelled before the end of the file")
 			}
 		})))
-		requireNoError(t, bucket.fetch(t, pool))
+		require.NoError(t, bucket.fetch(t, pool))
 	})
 }
 

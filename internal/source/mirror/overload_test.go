@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/testutil/bubble"
@@ -96,9 +98,9 @@ func countSlowFileRequests(t *bubble.T, mirrorCount, sizeBytes int, slowDown fun
 	}()
 	for len(result) == 0 {
 		_, err := pool.Fetch(t.Context(), mirror.Request{File: fastFile}, discardContent)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		time.Sleep(50 * time.Millisecond)
 	}
-	requireNoError(t, <-result)
+	require.NoError(t, <-result)
 	return int(requestCount.Load())
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
@@ -30,7 +32,7 @@ func TestPaddedBucketIsAbandonedForAMirrorThatStatesASmallerFile(t *testing.T) {
 				bucket.serve(writer, request)
 			}
 		})))
-		requireNoError(t, pool.GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
+		require.NoError(t, pool.GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
 			_, err := io.Copy(io.Discard, content)
 			return err
 		}))
@@ -50,7 +52,7 @@ func TestFalseSmallSizeDoesNotExcludeTheGoodCopyOfABucket(t *testing.T) {
 				http.NotFound(writer, request)
 			}
 		})))
-		requireNoError(t, bucket.fetch(t, pool))
+		require.NoError(t, bucket.fetch(t, pool))
 		if stats := pool.GetStats()[0]; stats.RejectedCount != 0 {
 			t.Errorf("expected no rejection of the good mirror, actual %+v", stats)
 		}
@@ -83,7 +85,7 @@ func TestPaddedBucketIsAbandonedAlthoughTheSmallerCopyFailsAtFirst(t *testing.T)
 				}
 			}))
 		}
-		requireNoError(t, newPool(t, newConfig(urls...)).GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
+		require.NoError(t, newPool(t, newConfig(urls...)).GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
 			sizeBytes, err := io.Copy(io.Discard, content)
 			if err != nil && (paddedCount.Add(1) > paddingMirrorCount || sizeBytes >= maxPaddingMiB<<20) {
 				t.Errorf("expected %d partial reads of padding, actual read %d with %d bytes", paddingMirrorCount, paddedCount.Load(), sizeBytes)
@@ -149,7 +151,7 @@ func TestPaddedBucketIsAbandonedForAnyGoodSource(t *testing.T) {
 				)
 				config.Mirrors[1].IsCloneSource = kind == "clone source"
 				var disk slowDisk
-				requireNoError(t, newPool(t, config).GetBucket(t.Context(), bucket.hash, disk.storeBucket))
+				require.NoError(t, newPool(t, config).GetBucket(t.Context(), bucket.hash, disk.storeBucket))
 				if disk.peakBytes >= paddingMiB<<20 {
 					t.Errorf("expected less than the %d MiB of padding, actual %d bytes", paddingMiB, disk.peakBytes)
 				}
@@ -170,7 +172,7 @@ func TestUnprovenBucketTakesAtMostHalfOfTheFreeSpace(t *testing.T) {
 
 		config.Mirrors = newConfig(startServer(t, bucket.serve), startServer(t, bucket.serve)).Mirrors
 		pool := newPool(t, config)
-		requireNoError(t, pool.GetBucket(t.Context(), bucket.hash, disk.storeBucket))
+		require.NoError(t, pool.GetBucket(t.Context(), bucket.hash, disk.storeBucket))
 		if stats := pool.GetStats(); disk.usedBytes != int64(len(bucket.content)) || stats[0].RejectedCount+stats[1].RejectedCount != 0 {
 			t.Errorf(
 				"expected the %d bytes of a good copy that fits and no rejection, actual %d and %+v",
@@ -209,13 +211,13 @@ func TestPaddedBucketIsAbandonedAfterAChangeOfMirrors(t *testing.T) {
 				}
 				var disk slowDisk
 				pool, isChanged := newPool(t, newConfig(paddingURL)), false
-				requireNoError(t, pool.GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
+				require.NoError(t, pool.GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
 					if !isChanged {
 						if _, err := io.CopyN(io.Discard, content, changeBytes); err != nil {
 							return err
 						}
 						isChanged = true
-						requireNoError(t, pool.Configure(changedConfig))
+						require.NoError(t, pool.Configure(changedConfig))
 					}
 					return disk.storeBucket(content)
 				}))

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/mirror"
@@ -65,7 +67,7 @@ func TestProbeReportsTheStartAndTheEndOfAnOutageAtOnce(t *testing.T) {
 		time.Sleep(time.Minute) // The mirror has its longest backoff.
 		requireNoGoodCopy(t, runProbe(t, pool, 500*time.Millisecond), protocol.AnswerTransient)
 		isRepaired.Store(true)
-		requireNoError(t, runProbe(t, pool, 100*time.Millisecond))
+		require.NoError(t, runProbe(t, pool, 100*time.Millisecond))
 	})
 }
 
@@ -89,7 +91,7 @@ func TestProbeObeysRetryAfter(t *testing.T) {
 func TestProbeWaitsForASlowMirror(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
 		pool := newProbedPool(t, func(_ http.ResponseWriter, request *http.Request) { wait.Sleep(request.Context(), 8*time.Second) })
-		requireNoError(t, runProbe(t, pool, 9*time.Second))
+		require.NoError(t, runProbe(t, pool, 9*time.Second))
 	})
 }
 
@@ -104,7 +106,7 @@ func TestProbeDoesNotWaitForTheConnectionOfAnotherFetch(t *testing.T) {
 		startFetch(t, pool)
 		time.Sleep(time.Second)
 		for range 2 { // The first probe must release the reserved connection.
-			requireNoError(t, runProbe(t, pool, 100*time.Millisecond))
+			require.NoError(t, runProbe(t, pool, 100*time.Millisecond))
 		}
 	})
 }

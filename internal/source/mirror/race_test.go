@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
@@ -48,7 +50,7 @@ func TestBadCopyOfAFastMirrorDiscardsNoProgress(t *testing.T) {
 			bubble.Run(t, func(t *bubble.T) {
 				var sentBytes atomic.Int64
 				pool := newPool(t, newConfig(startSlowServer(t, &sentBytes, bucket.file), startLateServer(t, &sentBytes, 2<<20, serveFile(badCopy))))
-				requireNoError(t, bucket.fetch(t, pool))
+				require.NoError(t, bucket.fetch(t, pool))
 				if stats := pool.GetStats(); sentBytes.Load() != int64(len(bucket.file)) || stats[1].RejectedCount != 1 {
 					t.Errorf("expected %d bytes from the slow mirror and a rejection of the other, actual %d and %+v",
 						len(bucket.file), sentBytes.Load(), stats)
@@ -78,7 +80,7 @@ func TestWinnerOfARaceIsFetchedOnceUnlessTheDiskFails(t *testing.T) {
 				config.SpoolDirectory = directory
 				test.configure(&config)
 				pool := newPool(t, config)
-				requireNoError(t, bucket.fetch(t, pool))
+				require.NoError(t, bucket.fetch(t, pool))
 				stats, maxBytes := pool.GetStats(), test.maxFetchCount*uint64(len(bucket.file))
 				if stats[1].FilesVerified != 1 || stats[1].BytesFetched > maxBytes+2<<20 || stats[0].RejectedCount != 0 {
 					t.Errorf("expected the file in about %d bytes from the fast mirror and no rejection, actual %+v", maxBytes, stats)
@@ -122,7 +124,7 @@ func TestRivalContinuesWhenThePrimaryFails(t *testing.T) {
 		}), startLateServer(t, &slowBytes, 2<<20, func(writer http.ResponseWriter, request *http.Request) {
 			bucket.serve(pacedWriter{writer, &fastBytes}, request)
 		})))
-		requireNoError(t, bucket.fetch(t, pool))
+		require.NoError(t, bucket.fetch(t, pool))
 		if actual := pool.GetStats()[1].BytesFetched; actual != uint64(len(bucket.file)) {
 			t.Errorf("bytes from the fast mirror: expected %d, actual %d", len(bucket.file), actual)
 		}
@@ -145,7 +147,7 @@ func TestAtMostTwoTransfersRace(t *testing.T) {
 				serveFile(bucket.file[:15<<20])(pacedWriter{writer, new(atomic.Int64)}, request)
 			}))
 		}
-		requireNoError(t, bucket.fetch(t, newPool(t, newConfig(urls...))))
+		require.NoError(t, bucket.fetch(t, newPool(t, newConfig(urls...))))
 	})
 }
 
@@ -168,7 +170,7 @@ func TestRepairOfAnInvalidFileEndsAPaddedDownload(t *testing.T) {
 				})
 				var disk slowDisk
 				pool := newPool(t, newConfig(startPaddingServer(t, paddingMiB, &sentMiB), repairedURL))
-				requireNoError(t, pool.GetBucket(t.Context(), bucket.hash, disk.storeBucket))
+				require.NoError(t, pool.GetBucket(t.Context(), bucket.hash, disk.storeBucket))
 				if actual := sentMiB.Load(); actual >= paddingMiB || pool.GetStats()[0].RejectedCount != 1 {
 					t.Errorf("expected a rejection before %d MiB, actual %d MiB and %+v", paddingMiB, actual, pool.GetStats())
 				}
@@ -200,8 +202,8 @@ func TestBucketBeyondTheLimitOfItsMirrorIsInvalid(t *testing.T) {
 			t.Errorf("expected at most 16 MiB of padding, actual %d", actual)
 		}
 		config.Mirrors[1].MaxBucketMiB = 4
-		requireNoError(t, pool.Configure(config))
-		requireNoError(t, bucket.fetch(t, pool))
+		require.NoError(t, pool.Configure(config))
+		require.NoError(t, bucket.fetch(t, pool))
 	})
 }
 
@@ -225,11 +227,11 @@ func TestMirrorIsAskedAgainAfterAnInvalidDownloadOutlastsTheTransientTimeout(t *
 		}
 		goodURL := startRecoveringServer(bucket.file, 5*time.Second)
 		pool := newPool(t, newConfig(goodURL))
-		requireNoError(t, bucket.fetch(t, pool)) // It measures the rate of the mirror.
+		require.NoError(t, bucket.fetch(t, pool)) // It measures the rate of the mirror.
 		config := newConfig(goodURL, startRecoveringServer(corrupt, time.Second))
 		config.TransientTimeout = 15 * time.Second
-		requireNoError(t, pool.Configure(config))
+		require.NoError(t, pool.Configure(config))
 		outageStart.Store(new(time.Now()))
-		requireNoError(t, bucket.fetch(t, pool))
+		require.NoError(t, bucket.fetch(t, pool))
 	})
 }

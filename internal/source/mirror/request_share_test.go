@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
@@ -29,7 +31,7 @@ func TestFetchWithoutAShareWaitsAndIsNotStalled(t *testing.T) {
 			t.Fatalf("expected no request, %+v and activity each second, actual %+v and %d", expected, stats, activityCount.Load())
 		}
 		config.Mirrors[0].WithheldRequestCount = 3
-		requireNoError(t, pool.Configure(config))
-		requireNoError(t, <-result)
+		require.NoError(t, pool.Configure(config))
+		require.NoError(t, <-result)
 	})
 }

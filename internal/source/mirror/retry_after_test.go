@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil/bubble"
 )
 
@@ -91,7 +93,7 @@ func TestLongRetryAfterDoesNotRestartABucket(t *testing.T) {
 					urls = append(urls, startServer(t, http.NotFound))
 				}
 				pool := newPool(t, newConfig(urls...))
-				requireNoError(t, bucket.fetch(t, pool))
+				require.NoError(t, bucket.fetch(t, pool))
 				if expected, actual := uint64(len(bucket.file)), pool.GetStats()[0].BytesFetched; actual != expected || pauseEnd.Load() == nil {
 					t.Errorf("fetched bytes: expected %d and a pause, actual %d", expected, actual)
 				}
@@ -121,7 +123,7 @@ func TestAnotherMirrorRelievesOneThatAsksForAPause(t *testing.T) {
 			}
 			_, _ = writer.Write(recompressed)
 		})
-		requireNoError(t, bucket.fetch(t, newPool(t, newConfig(pausing, late))))
+		require.NoError(t, bucket.fetch(t, newPool(t, newConfig(pausing, late))))
 		if elapsed := time.Since(startTime); elapsed > 15*time.Second {
 			t.Errorf("expected the other mirror's copy within 15s, actual %v", elapsed)
 		}

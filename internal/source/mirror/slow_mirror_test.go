@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/testutil/bubble"
 )
@@ -52,7 +54,7 @@ func TestSlowMirrorLosesAFileToOneThatHasRecovered(t *testing.T) {
 						bucket.serve(writer, request)
 					}
 				})))
-				if requireNoError(t, bucket.fetch(t, pool)); pool.GetStats()[1].FilesVerified != 1 {
+				if require.NoError(t, bucket.fetch(t, pool)); pool.GetStats()[1].FilesVerified != 1 {
 					t.Errorf("expected the file from the fast mirror, actual %+v", pool.GetStats())
 				}
 			})
@@ -86,7 +88,7 @@ func TestMirrorThatWasDemotedByAnOutageRelievesASlowOne(t *testing.T) {
 						close(demoted)
 					}
 				})))
-				requireNoError(t, bucket.fetch(t, pool))
+				require.NoError(t, bucket.fetch(t, pool))
 				if stats := pool.GetStats(); stats[1].BytesFetched < 2<<20 || sentBytes.Load() > 4<<20 {
 					t.Errorf("expected most of the file from the fast mirror, actual %+v", stats)
 				}
@@ -118,7 +120,7 @@ func TestTricklingProbeDoesNotPreventAFailover(t *testing.T) {
 		pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
 			_, _ = slowWriter{writer, &sentBytes, 1 << 20}.Write(bucket.file)
 		}), tricklingURL, afterPrefix(bucket.serve)))
-		if requireNoError(t, bucket.fetch(t, pool)); sentBytes.Load() >= int64(len(bucket.file)) {
+		if require.NoError(t, bucket.fetch(t, pool)); sentBytes.Load() >= int64(len(bucket.file)) {
 			t.Errorf("expected a failover before the end of the slow transfer, actual %+v", pool.GetStats())
 		}
 	})
@@ -132,7 +134,7 @@ func TestFailoversEndIfEveryMirrorIsFastOnlyForThePrefix(t *testing.T) {
 			request.Header.Del("Range")
 			bucket.serve(slowWriter{writer, new(atomic.Int64), 1 << 20}, request)
 		}
-		requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))))
+		require.NoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))))
 	})
 }
 
@@ -153,7 +155,7 @@ func TestFailoversEndIfEveryMirrorIsFastOnlyForProbes(t *testing.T) {
 			}
 			_, _ = writer.Write(bucket.file[stallOffset:])
 		}
-		requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))))
+		require.NoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))))
 		if actual := transferCount.Load(); actual > maxTransferCount {
 			t.Fatalf("transfers: expected at most %d, actual %d", maxTransferCount, actual)
 		}
@@ -169,7 +171,7 @@ func TestFileDoesNotReturnToAMirrorThatThrottlesAfterThePrefix(t *testing.T) {
 			bucket.serve(slowWriter{writer, new(atomic.Int64), 3 << 19}, request)
 		}
 		pool := newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))
-		requireNoError(t, bucket.fetch(t, pool))
+		require.NoError(t, bucket.fetch(t, pool))
 		if stats := pool.GetStats(); stats[0].TransientErrors+stats[1].TransientErrors > 1 {
 			t.Errorf("expected at most one failover, actual %+v", stats)
 		}

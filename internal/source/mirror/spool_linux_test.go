@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil/bubble"
 )
 
@@ -19,9 +21,9 @@ func damageSpools(t testing.TB, directory string, damage func(*os.File) error) (
 			continue
 		}
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		requireNoError(t, err)
-		requireNoError(t, damage(file))
-		requireNoError(t, file.Close())
+		require.NoError(t, err)
+		require.NoError(t, damage(file))
+		require.NoError(t, file.Close())
 		fileCount++
 	}
 	return fileCount
@@ -38,13 +40,13 @@ func TestDamagedSpoolIsNotHeldAgainstTheWinner(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, err := filepath.EvalSymlinks(t.TempDir())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			bubble.Run(t, func(t *bubble.T) {
 				var sentBytes atomic.Int64
 				config := newConfig(startSlowServer(t, &sentBytes, bucket.file), startLateServer(t, &sentBytes, 2<<20, bucket.serve))
 				config.SpoolDirectory = directory
 				pool, damagedCount := newPool(t, config), 0
-				requireNoError(t, pool.GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
+				require.NoError(t, pool.GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
 					if damagedCount == 0 {
 						damagedCount = damageSpools(t, directory, damage)
 					}

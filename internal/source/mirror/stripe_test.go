@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/testutil/bubble"
@@ -66,7 +68,7 @@ func TestBucketInPieces(t *testing.T) {
 			t.Parallel()
 			bubble.Run(t, func(t *bubble.T) {
 				pool := startPair(t, bucket.serve, test.second, test.isUsable || test.isCorrupting)
-				requireNoError(t, bucket.fetch(t, pool))
+				require.NoError(t, bucket.fetch(t, pool))
 				stats := pool.GetStats()
 				if stats[0].FilesVerified+stats[1].FilesVerified != 1 {
 					t.Errorf("expected one verified file, actual %+v", stats)
@@ -91,7 +93,7 @@ func TestCopyThatCannotBeCompletedIsReplacedByAnother(t *testing.T) {
 			}
 			serveFile(recompressed)(writer, request)
 		}, bucket.serve, false)
-		requireNoError(t, bucket.fetch(t, pool))
+		require.NoError(t, bucket.fetch(t, pool))
 	})
 }
 
@@ -116,7 +118,7 @@ func TestInterruptedPiecesAreResumed(t *testing.T) {
 		interrupt := func(writer http.ResponseWriter, request *http.Request) {
 			bucket.serve(&abortingWriter{ResponseWriter: writer, remainingBytes: 600 << 10}, request)
 		}
-		requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, interrupt), startServer(t, interrupt)))))
+		require.NoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, interrupt), startServer(t, interrupt)))))
 	})
 }
 
@@ -150,7 +152,7 @@ func TestUrgentBucketHasManyPiecesInFlightFromSlowMirrors(t *testing.T) {
 		for range 3 { // A load that has ended leaves its share of the pieces to the next.
 			startTime := time.Now()
 			_, err := pool.Fetch(t.Context(), request, discardContent)
-			if requireNoError(t, err); time.Since(startTime) > 3*pieceTime {
+			if require.NoError(t, err); time.Since(startTime) > 3*pieceTime {
 				t.Errorf("time for %d pieces of %v each: expected at most %v, actual %v", pieceCount, pieceTime, 3*pieceTime, time.Since(startTime))
 			}
 		}

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/testutil"
@@ -50,7 +52,7 @@ func TestInterruptedBucketIsResumed(t *testing.T) {
 						bucket.serve(writer, request)
 					}
 				})))
-				requireNoError(t, bucket.fetch(t, pool))
+				require.NoError(t, bucket.fetch(t, pool))
 				if stats := pool.GetStats()[0]; stats.RejectedCount != 0 || resumeCount.Load() == 0 {
 					t.Errorf("expected a Range request and no rejection, actual %d and %+v", resumeCount.Load(), stats)
 				}
@@ -122,7 +124,7 @@ func TestContentEncoding(t *testing.T) {
 	for name, body := range map[string][]byte{"label only": bucket.file, "second layer": compressBytes(t, bucket.file)} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Run(t, func(t *bubble.T) {
-				requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+				require.NoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
 					writer.Header().Set("Content-Encoding", "gzip")
 					_, _ = writer.Write(body)
 				})))))
@@ -141,7 +143,7 @@ func TestCached404IsRevalidated(t *testing.T) {
 			}
 			bucket.serve(writer, request)
 		})))
-		requireNoError(t, bucket.fetch(t, pool))
+		require.NoError(t, bucket.fetch(t, pool))
 	})
 }
 
@@ -158,7 +160,7 @@ func TestRetryAfterIsHonored(t *testing.T) {
 			}
 			bucket.serve(writer, request)
 		}))
-		requireNoError(t, bucket.fetch(t, newPool(t, config)))
+		require.NoError(t, bucket.fetch(t, newPool(t, config)))
 		if elapsed := time.Since(*refusedAt.Load()); elapsed < time.Second {
 			t.Errorf("expected no success within Retry-After of 1s, actual %s", elapsed)
 		}
@@ -202,8 +204,8 @@ func TestAddedMirrorServesWaitingFetch(t *testing.T) {
 		pool, result := newPool(t, newConfig(failing)), make(chan error)
 		go func() { result <- bucket.fetch(t, pool) }()
 		testutil.WaitUntil(t, "the first mirror fails", func() bool { return pool.GetStats()[0].TransientErrors > 1 })
-		requireNoError(t, pool.Configure(newConfig(failing+"/", startServer(t, bucket.serve))))
-		requireNoError(t, <-result)
+		require.NoError(t, pool.Configure(newConfig(failing+"/", startServer(t, bucket.serve))))
+		require.NoError(t, <-result)
 		if stats := pool.GetStats(); stats[0].TransientErrors < 2 || stats[1].FilesVerified != 1 {
 			t.Errorf("expected retained statistics and one verified file, actual %+v", stats)
 		}
@@ -250,7 +252,7 @@ func TestCredentialsStayWithTheMirror(t *testing.T) {
 		config := newConfig(strings.Replace(origin, "://", "://user:secret@", 1) + "/prefix/?token=secret")
 		config.TransientTimeout = time.Millisecond
 		pool := newPool(t, config)
-		requireNoError(t, bucket.fetch(t, pool))
+		require.NoError(t, bucket.fetch(t, pool))
 		isDown.Store(true)
 		err := bucket.fetch(t, pool)
 		requireNoGoodCopy(t, err, protocol.AnswerTransient)

@@ -22,6 +22,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 type googleObject struct {
@@ -156,12 +158,12 @@ func (g *googleServer) serveObject(writer http.ResponseWriter, request *http.Req
 
 func (g *googleServer) writeCredentials(t *testing.T, path, kind string) {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := json.Marshal(map[string]string{
 		"type": kind, "token_uri": g.url + "/token", "client_email": "test@example.com", "client_id": "id", "refresh_token": "refresh",
 		"private_key": string(pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)})),
 	})
-	requireNoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
+	require.NoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
 }
 
 // useKeyFile makes the bucket private, and gives the process the key of a service account.
@@ -208,8 +210,8 @@ func TestGoogleStoreFindsEachKindOfCredentials(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			store := open(t, startGoogleServer(t)).(*S3)
-			requireNoError(t, WriteAll(t.Context(), store, "key", []byte("content")))
-			requireNoError(t, sendRequest(t, store, "key"))
+			require.NoError(t, WriteAll(t.Context(), store, "key", []byte("content")))
+			require.NoError(t, sendRequest(t, store, "key"))
 		})
 	}
 }
@@ -218,10 +220,10 @@ func TestGoogleStoreReplacesARevokedToken(t *testing.T) {
 	g := startGoogleServer(t)
 	g.useKeyFile(t)
 	store := g.open(t, "")
-	requireNoError(t, WriteAll(t.Context(), store, "key", nil))
+	require.NoError(t, WriteAll(t.Context(), store, "key", nil))
 	g.change(func() { g.validToken = "unknown" })
 	time.Sleep(reloadInterval)
-	requireNoError(t, sendRequest(t, store, "key"))
+	require.NoError(t, sendRequest(t, store, "key"))
 	requireErrorText(t, g.open(t, "&anonymous=true"), "key", "storage.objects.list")
 }
 
@@ -239,8 +241,8 @@ func TestGoogleStoreDetectsAWriteAfterItsComparison(t *testing.T) {
 func TestGoogleStoreKeepsMetadata(t *testing.T) {
 	g := startGoogleServer(t)
 	output, err := OpenOutput(g.open(t, "&anonymous=true"))
-	requireNoError(t, err)
-	requireNoError(t, output.WriteWithMetadata(t.Context(), "key", nil, map[string]string{"start-ledger": "2"}))
+	require.NoError(t, err)
+	require.NoError(t, output.WriteWithMetadata(t.Context(), "key", nil, map[string]string{"start-ledger": "2"}))
 	g.change(func() {
 		if actual := g.objects["prefix/key"].header.Get("X-Goog-Meta-Start-Ledger"); actual != "2" {
 			t.Errorf("start-ledger: expected 2, actual %q", actual)
@@ -275,7 +277,7 @@ func TestRedirectCarriesNoCredentialToAnotherOrigin(t *testing.T) {
 	redirector := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusTemporaryRedirect))
 	defer redirector.Close()
 	for _, scheme := range []string{"gs", "s3"} {
-		requireNoError(t, openStore(t, scheme+"://bucket?endpoint="+redirector.URL).List(t.Context(), "", func(string, int64) {}))
+		require.NoError(t, openStore(t, scheme+"://bucket?endpoint="+redirector.URL).List(t.Context(), "", func(string, int64) {}))
 	}
 }
 
@@ -285,7 +287,7 @@ func TestRefreshTokenIsNotRedirectedToAnotherOrigin(t *testing.T) {
 	defer redirector.Close()
 	path := filepath.Join(t.TempDir(), "credentials.json")
 	const format = `{"type": "authorized_user", "client_id": "id", "client_secret": "hidden", "refresh_token": "hidden", "token_uri": %q}`
-	requireNoError(t, os.WriteFile(path, fmt.Appendf(nil, format, redirector.URL), 0o600))
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, format, redirector.URL), 0o600))
 	t.Setenv("GOOGLE_APPLICATION_CREDENTIALS", path)
 	err := g.open(t, "").List(t.Context(), "", func(string, int64) {})
 	if err == nil || !strings.Contains(err.Error(), "refused a redirect") || strings.Contains(err.Error(), "hidden") {

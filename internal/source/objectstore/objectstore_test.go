@@ -13,27 +13,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil/s3test"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func openStore(t *testing.T, location string) Store {
 	t.Helper()
 	store, err := Open(location)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
 func checkContract(t *testing.T, store Store) {
 	ctx, large := t.Context(), make([]byte, 2*partBytes+5)
 	_, _ = rand.Read(large)
-	requireNoError(
+	require.NoError(
 		t,
 		errors.Join(
 			WriteAll(ctx, store, "a/b c/large", large),
@@ -51,19 +46,19 @@ func checkContract(t *testing.T, store Store) {
 		}
 	}
 	body, sizeBytes, err := store.Get(ctx, "a/b c/large", 7)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer body.Close()
 	if content, err := io.ReadAll(body); err != nil || sizeBytes != int64(len(large)) || !bytes.Equal(content, large[7:]) {
 		t.Fatalf("read from offset 7: %d bytes of %d, error %v", len(content), sizeBytes, err)
 	}
 	listed := map[string]int64{}
-	requireNoError(t, store.List(ctx, "a", func(key string, sizeBytes int64) { listed[key] = sizeBytes }))
-	requireNoError(t, store.List(ctx, "absent", func(key string, sizeBytes int64) { listed[key] = sizeBytes }))
+	require.NoError(t, store.List(ctx, "a", func(key string, sizeBytes int64) { listed[key] = sizeBytes }))
+	require.NoError(t, store.List(ctx, "absent", func(key string, sizeBytes int64) { listed[key] = sizeBytes }))
 	if expected := map[string]int64{"a/b c/large": int64(len(large)), "a/small": 5}; !maps.Equal(listed, expected) {
 		t.Fatalf("expected %v, actual %v", expected, listed)
 	}
 	first, second := []byte("first"), []byte("second")
-	requireNoError(
+	require.NoError(
 		t,
 		errors.Join(
 			store.Replace(ctx, "manifest", nil, first),
@@ -76,7 +71,7 @@ func checkContract(t *testing.T, store Store) {
 			t.Fatalf("replace %s: expected ErrConflict, actual %v", key, err)
 		}
 	}
-	requireNoError(t, errors.Join(store.Delete(ctx, "a/small"), store.Delete(ctx, "a/small")))
+	require.NoError(t, errors.Join(store.Delete(ctx, "a/small"), store.Delete(ctx, "a/small")))
 	if _, err := ReadAll(ctx, openStore(t, store.String()), "a/small", 5); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("expected ErrNotExist, actual %v", err)
 	}
@@ -90,7 +85,7 @@ func (f s3Fixture) testContract(t *testing.T) {
 	server := f.server
 	private, public := server.GetURL(s3test.PrivateBucket, "x/y"), "s3://"+s3test.PublicBucket
 	checkContract(t, openStore(t, private))
-	requireNoError(t, WriteAll(t.Context(), openStore(t, public), "key", []byte("content")))
+	require.NoError(t, WriteAll(t.Context(), openStore(t, public), "key", []byte("content")))
 	requireAccess := func(location, key string, isAllowed bool) {
 		t.Helper()
 		store := openStore(t, location).(*S3)
@@ -111,7 +106,7 @@ func (f s3Fixture) testContract(t *testing.T) {
 	requireAccess(private, "ab", false)
 	requireAccess(public, "key", true)
 	path := filepath.Join(t.TempDir(), "credentials")
-	requireNoError(
+	require.NoError(
 		t,
 		os.WriteFile(path, []byte("[backup]\naws_access_key_id="+s3test.AccessKey+"\naws_secret_access_key="+s3test.SecretKey), 0o600),
 	)

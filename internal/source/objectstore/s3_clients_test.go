@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestS3TrustsTheConfiguredCertificateBundle(t *testing.T) {
@@ -16,7 +18,7 @@ func TestS3TrustsTheConfiguredCertificateBundle(t *testing.T) {
 	}))
 	defer server.Close()
 	path := filepath.Join(t.TempDir(), "bundle.pem")
-	requireNoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	t.Setenv("AWS_CA_BUNDLE", path)
-	requireNoError(t, openStore(t, "s3://bucket?anonymous=true&endpoint="+server.URL).List(t.Context(), "", func(string, int64) {}))
+	require.NoError(t, openStore(t, "s3://bucket?anonymous=true&endpoint="+server.URL).List(t.Context(), "", func(string, int64) {}))
 }

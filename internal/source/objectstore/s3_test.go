@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil/s3test"
 )
 
@@ -63,7 +65,7 @@ func (f s3Fixture) testThrottling(t *testing.T) {
 	store := f.openBehindProxy(t, "", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) bool {
 		return s3test.RefuseIf(requestCount.Add(1) <= 6 || isPermanent.Load(), writer, http.StatusServiceUnavailable, "SlowDown")
 	})
-	requireNoError(t, WriteAll(t.Context(), store, "key", []byte("content")))
+	require.NoError(t, WriteAll(t.Context(), store, "key", []byte("content")))
 	isPermanent.Store(true)
 	store = openStore(t, store.String()).(*S3)
 	store.RetryTimeout = 200 * time.Millisecond
@@ -87,7 +89,7 @@ func (f s3Fixture) testRequesterPays(t *testing.T) {
 	}
 	store := f.openBehindProxy(t, "&requester_pays=true", intercept)
 	checkContract(t, store)
-	requireNoError(t, sendRequest(t, store, "ab"))
+	require.NoError(t, sendRequest(t, store, "ab"))
 	requireErrorText(t, f.openBehindProxy(t, "&requester_pays=false", intercept), "ab", "requester_pays=true")
 }
 
@@ -99,9 +101,9 @@ func (f s3Fixture) testRegion(t *testing.T) {
 			return s3test.RefuseIf(!strings.Contains(request.Header.Get("Authorization"), "/"+region.Load().(string)+"/s3/"), writer, http.StatusMovedPermanently, "PermanentRedirect")
 		})
 		region.Store("eu-west-1")
-		requireNoError(t, WriteAll(t.Context(), store, "key", []byte("content")))
+		require.NoError(t, WriteAll(t.Context(), store, "key", []byte("content")))
 		region.Store("ap-south-1")
-		requireNoError(t, sendRequest(t, store, "key"))
+		require.NoError(t, sendRequest(t, store, "key"))
 	}
 }
 
@@ -120,23 +122,23 @@ func (f s3Fixture) testExpiringCredentials(t *testing.T) {
 		func(store *S3) error { return WriteAll(t.Context(), store, "key", make([]byte, partBytes+1)) },
 		func(store *S3) error { return sendRequest(t, store, "key") },
 	} {
-		requireNoError(t, writeCredentials("expired"))
+		require.NoError(t, writeCredentials("expired"))
 		requireErrorText(t, f.openBehindProxy(t, "", intercept), "key", `"ExpiredToken"`)
 		store := f.openBehindProxy(t, "", intercept)
 		_, err := store.getClients(t.Context())
-		requireNoError(t, errors.Join(err, writeCredentials("")))
-		requireNoError(t, send(store))
+		require.NoError(t, errors.Join(err, writeCredentials("")))
+		require.NoError(t, send(store))
 	}
 }
 
 func (f s3Fixture) testForeignCredentials(t *testing.T) {
 	location := f.server.GetURL(s3test.PublicBucket, "foreign")
-	requireNoError(t, WriteAll(t.Context(), openStore(t, location), "key", []byte("content")))
+	require.NoError(t, WriteAll(t.Context(), openStore(t, location), "key", []byte("content")))
 	t.Setenv("AWS_ACCESS_KEY_ID", "OTHERSERVICE")
 	requireErrorText(t, openStore(t, location).(*S3), "key", `"InvalidAccessKeyId"; if the bucket is public, add anonymous=true`)
 	store := openStore(t, location+"&anonymous=true").(*S3)
 	_, err := ReadAll(t.Context(), store, "key", 100)
-	requireNoError(t, errors.Join(err, sendRequest(t, store, "key")))
+	require.NoError(t, errors.Join(err, sendRequest(t, store, "key")))
 	requireErrorText(t, store, "absent", `"NoSuchKey"`)
 }
 
@@ -153,7 +155,7 @@ func (f s3Fixture) testLostConnection(t *testing.T) {
 		_, _ = io.CopyN(writer, reply.Body, 300) // The server closes the connection after a short body.
 		return true
 	})
-	requireNoError(t, WriteAll(t.Context(), store, "key", content))
+	require.NoError(t, WriteAll(t.Context(), store, "key", content))
 	if actual, err := ReadAll(t.Context(), store, "key", 1000); err != nil || !bytes.Equal(actual, content) {
 		t.Fatalf("expected the content, actual %d bytes and error %v", len(actual), err)
 	}
@@ -179,9 +181,9 @@ func (f s3Fixture) testConditionalWrites(t *testing.T) {
 		forward.ServeHTTP(httptest.NewRecorder(), request)
 		return s3test.RefuseIf(true, writer, http.StatusInternalServerError, "InternalError")
 	})
-	requireNoError(t, withLostReply.Replace(t.Context(), "key", previous, []byte("second")))
+	require.NoError(t, withLostReply.Replace(t.Context(), "key", previous, []byte("second")))
 	withoutConditions := f.openBehindProxy(t, "", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) bool {
 		return s3test.RefuseIf(request.Header.Get("If-Match") != "", writer, http.StatusNotImplemented, "NotImplemented")
 	})
-	requireNoError(t, withoutConditions.Replace(t.Context(), "key", []byte("second"), []byte("third")))
+	require.NoError(t, withoutConditions.Replace(t.Context(), "key", []byte("second"), []byte("third")))
 }

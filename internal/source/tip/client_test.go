@@ -14,19 +14,14 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil/bubble"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireEqual[T any](t testing.TB, name string, expected, actual T) {
 	t.Helper()
@@ -38,14 +33,14 @@ func requireEqual[T any](t testing.TB, name string, expected, actual T) {
 func newTestClient(t testing.TB, handler http.Handler) (*Client, *httptest.Server) {
 	server := bubble.StartServer(t, handler)
 	client, err := NewClient(strings.Replace(server.URL, "//", "//user:secret@", 1) + "/secret?key=secret")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client, server
 }
 
 func openArchiveFile(t testing.TB, directory string, category archive.Category, checkpoint chain.Sequence) *archive.Decompressor {
 	content, err := os.ReadFile(filepath.Join(directory, archive.GetCheckpointPath(category, checkpoint)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file := archive.NewDecompressor(bytes.NewReader(content))
 	t.Cleanup(func() { _ = file.Close() })
 	return file
@@ -55,25 +50,25 @@ func TestClientAgreesWithTheArchive(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
 		generated := generatortest.Generate(t, 200, 1)
 		live, err := network.Open(t.Context(), network.Options{Directory: generated.Directory, RetentionLedgers: 100})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer live.Close()
 		client, _ := newTestClient(t, live)
 
 		passphrase, err := client.GetPassphrase(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "passphrase", generated.Manifest.Passphrase, passphrase)
 		latest, err := client.GetLatest(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "latest", Latest{Anchor: chain.Anchor{Ledger: 200, Hash: generated.Manifest.TipHash}, Oldest: 101}, latest)
 
 		anchor, err := client.GetAnchor(t.Context(), 191)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected, err := archive.ReadHeaders(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryLedger, 191), 191, &anchor)
-		requireNoError(t, err)
-		requireNoError(t, archive.ReadTransactions(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryTransactions, 191), expected))
+		require.NoError(t, err)
+		require.NoError(t, archive.ReadTransactions(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryTransactions, 191), expected))
 		actual, err := client.GetLedgers(t.Context(), 128, 64)
-		requireNoError(t, err)
-		requireNoError(t, archive.ReadResults(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryResults, 191), expected))
+		require.NoError(t, err)
+		require.NoError(t, archive.ReadResults(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryResults, 191), expected))
 		for index := range actual {
 			if !bytes.Contains(actual[index].Meta, actual[index].Header) {
 				t.Fatalf("ledger %d lacks its meta", actual[index].Sequence)
@@ -153,7 +148,7 @@ func TestPollingDownloadsALargeLatestLedgerOnce(t *testing.T) {
 		for _, expected := range []chain.Sequence{1, 1, 1, 2, 2} {
 			latest.Store(uint32(expected))
 			actual, err := client.GetLatestAnchor(t.Context())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "anchor", chain.Anchor{Ledger: expected, Hash: chain.Hash{31: byte(expected)}}, actual)
 		}
 		requireEqual(t, "downloads", 2, downloadCount.Load())

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/testutil/bubble"
@@ -26,7 +27,7 @@ func newClientOf(t testing.TB, handlers ...http.Handler) *Client {
 		urls = append(urls, server.URL)
 	}
 	client, err := NewClient(urls...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
 }
@@ -56,7 +57,7 @@ func TestLongRetryAfterDoesNotBlockACall(t *testing.T) {
 		defer cancel()
 		for range 3 {
 			_, err := withAlternative.GetLedgers(ctx, 90, 1)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if _, err := alone.GetLedgers(ctx, 90, 1); !errors.Is(err, errRateLimited) || ctx.Err() != nil {
 				t.Fatalf("expected an immediate errRateLimited, actual %v", err)
 			}
@@ -75,9 +76,9 @@ func TestAnnouncedLedgerIsFetchedPastALaggingEndpoint(t *testing.T) {
 		}), live)
 		client.AnnounceLedger(98)
 		_, err := client.GetLedgers(t.Context(), 98, 1)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = client.GetLedgers(t.Context(), 99, 1)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "requests to the lagging endpoint", 1, requestCount.Load())
 	})
 }
@@ -118,7 +119,7 @@ func TestErrorsHideTheURLThatAServerQuotes(t *testing.T) {
 					}, ","))
 				}))
 				client, err := NewClient(strings.Replace(server.URL, "//", "//jo:pw9@", 1) + "/zq7/lowercaseonlykey?t=kx3%2Bvb8&wj5")
-				requireNoError(t, err)
+				require.NoError(t, err)
 				defer client.Close()
 				_, err = client.CheckHealth(t.Context())
 				if err == nil || !strings.Contains(err.Error(), "quota") {
@@ -172,7 +173,7 @@ func TestTricklingReplyIsRacedByTheNextEndpoint(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), staleTimeout+time.Second)
 		defer cancel()
 		_, err := client.GetLedgers(ctx, 90, 1)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "preferred endpoint", 1, client.preferredIndex)
 	})
 }
@@ -213,7 +214,7 @@ func TestLateAnswerCountsInTheNextPoll(t *testing.T) {
 		}))
 		for range 20 {
 			anchor, err := client.GetLatestAnchor(t.Context())
-			if requireNoError(t, err); anchor.Ledger == 100 {
+			if require.NoError(t, err); anchor.Ledger == 100 {
 				return
 			}
 			select {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/network"
@@ -24,7 +25,7 @@ func openNetwork(t testing.TB, ledgerCount chain.Sequence, retentionLedgers int)
 		t.Context(),
 		network.Options{Directory: generatortest.Generate(t, ledgerCount, 1).Directory, RetentionLedgers: retentionLedgers},
 	)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { live.Close() })
 	return live
 }
@@ -47,7 +48,7 @@ func TestPageLimitOfTheEndpointIsLearned(t *testing.T) {
 			}))
 			for range 3 {
 				ledgers, err := client.GetLedgers(t.Context(), 10, 32)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				requireEqual(t, "ledger count", expectedCount, len(ledgers))
 			}
 			requireEqual(t, "refusal count", 1, refusalCount.Load())
@@ -73,7 +74,7 @@ func TestRetryAfterDelaysEveryRequest(t *testing.T) {
 		}))
 		requireEqual(t, "poll interval before", 0, client.GetMinPollInterval())
 		anchor, err := client.GetLatestAnchor(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "latest ledger", 100, anchor.Ledger)
 		requireEqual(t, "poll interval afterwards", limitedPollInterval, client.GetMinPollInterval())
 	})
@@ -102,7 +103,7 @@ func TestSeveralEndpointsCoverForEachOther(t *testing.T) {
 			urls = append(urls, server.URL)
 		}
 		client, err := NewClient(urls...)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer client.Close()
 		if _, err := client.GetPassphrase(t.Context()); !errors.As(err, new(*MixedNetworksError)) {
 			t.Fatalf("passphrase: expected a MixedNetworksError, actual %v", err)
@@ -110,11 +111,11 @@ func TestSeveralEndpointsCoverForEachOther(t *testing.T) {
 		client.RequirePassphrase("expected")
 
 		anchor, err := client.GetLatestAnchor(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "latest ledger", 200, anchor.Ledger)
 		for _, first := range []chain.Sequence{195, 50, 200} { // each is in one window only
 			ledgers, err := client.GetLedgers(t.Context(), first, 1)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "ledger", first, ledgers[0].Sequence)
 		}
 		if _, err := client.GetLedgers(t.Context(), 201, 1); !errors.As(err, new(*OutOfWindowError)) {

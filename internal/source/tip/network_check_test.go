@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil/bubble"
 )
 
@@ -15,7 +17,7 @@ func TestEndpointIsRefusedOnlyWhileItLeadsToAnotherNetwork(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
 		live := openNetwork(t, 100, 100)
 		passphrase, err := newClientOf(t, live).GetPassphrase(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for name, call := range map[string]func(*Client) error{
 			"latest ledger": func(client *Client) error { _, err := client.GetLatestAnchor(t.Context()); return err },
 			"anchor":        func(client *Client) error { _, err := client.GetAnchor(t.Context(), 63); return err },
@@ -78,7 +80,7 @@ func TestLatestSeenFallsAfterAForeignTip(t *testing.T) {
 		for _, expected := range []uint32{100, 9000, 101} {
 			latest.Store(expected)
 			_, err := client.GetLatestAnchor(t.Context())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "newest ledger", expected, uint32(client.GetLatestSeen()))
 		}
 	})
@@ -92,7 +94,7 @@ func TestEndpointThatLimitsOnlyGetNetworkIsFollowed(t *testing.T) {
 		}))
 		client.RequirePassphrase("any network")
 		latest, err := client.GetLatestAnchor(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "newest ledger", 100, latest.Ledger)
 	})
 }

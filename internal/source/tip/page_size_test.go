@@ -12,6 +12,7 @@ import (
 	"time"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/testutil/bubble"
 )
@@ -94,7 +95,7 @@ func TestFailureBelowTheStatedWindowIsNotDefinite(t *testing.T) {
 				t.Errorf("code %d for a ledger that has not closed: expected a definite OutOfWindowError, actual %v", code, err)
 			}
 			ledgers, err := client.GetLedgers(t.Context(), 150, 16)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "page size after a poll", 16, len(ledgers))
 			_, err = client.GetLedgers(t.Context(), 50, 16)
 			if outside, isOutside := errors.AsType[*OutOfWindowError](err); !isOutside || (outside.Cause == nil) != isDefinite {
@@ -112,7 +113,7 @@ func TestHistoryIsReadFromAnEndpointWithALateFirstByte(t *testing.T) {
 		}
 		client, _ := newTestClient(t, interceptPages(openNetwork(t, 200, 200), delayPage))
 		ledgers, err := client.GetHistoricalLedgers(t.Context(), 10, 8)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "ledger count", 8, len(ledgers))
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil/bubble"
 )
 
@@ -46,7 +48,7 @@ func TestRelayReplacesAFailingRoute(t *testing.T) {
 					fmt.Fprintf(writer, `{"result":{"passphrase":"%s %s"}}`, password, request.URL)
 				})})
 				actual, err := client.GetPassphrase(t.Context())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				requireEqual(t, "credentials at the endpoint", "secret /secret?key=secret", actual)
 			})
 		})

@@ -13,6 +13,7 @@ import (
 	"testing/iotest"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"ledgersync/internal/stellar/archive"
@@ -22,7 +23,7 @@ import (
 func encodeXDR(t testing.TB, value interface{ MarshalBinary() ([]byte, error) }) []byte {
 	t.Helper()
 	data, err := value.MarshalBinary()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
@@ -61,7 +62,7 @@ func buildCheckpoint(t testing.TB) (ledgers []chain.Ledger) {
 			LedgerSeq: xdr.Uint32(sequence), PreviousLedgerHash: xdr.Hash(previousHash),
 			ScpValue: xdr.StellarValue{TxSetHash: xdr.Hash(setHash)}, TxSetResultHash: xdr.Hash(archive.ComputeResultSetHash(resultSet)),
 		})))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		ledger.Transactions, ledger.Results = transactions, archive.EncodeResultsRecord(sequence, resultSet)
 		ledgers, previousHash = append(ledgers, ledger), ledger.Hash
 	}
@@ -79,7 +80,7 @@ var recordCategories = []archive.Category{archive.CategoryLedger, archive.Catego
 
 func encodeContent(t testing.TB, category archive.Category, ledgers []chain.Ledger) []byte {
 	var file bytes.Buffer
-	requireNoError(t, archive.WriteCheckpointFile(&file, category, ledgers))
+	require.NoError(t, archive.WriteCheckpointFile(&file, category, ledgers))
 	return inflateBytes(t, file.Bytes())
 }
 
@@ -112,7 +113,7 @@ func TestTransactionsFileVariants(t *testing.T) {
 	first, second, generalized := ledgers[1].Transactions, ledgers[2].Transactions, ledgers[6].Transactions
 	modify := func(record []byte, change func(*xdr.TransactionHistoryEntry)) []byte {
 		var entry xdr.TransactionHistoryEntry
-		requireNoError(t, entry.UnmarshalBinary(record))
+		require.NoError(t, entry.UnmarshalBinary(record))
 		change(&entry)
 		return encodeXDR(t, entry)
 	}
@@ -137,7 +138,7 @@ func TestTransactionsFileVariants(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			actual, err := readContent(archive.CategoryTransactions, variant.content, ledgers)
 			if variant.expectedError == "" {
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if !reflect.DeepEqual(listRecords(archive.CategoryTransactions, ledgers), actual) {
 					t.Error("records are not canonical")
 				}
@@ -196,7 +197,7 @@ func FuzzCheckpointFiles(f *testing.F) {
 		envelopes, _ := archive.AppendEnvelopes(nil, content)
 		for _, envelope := range envelopes {
 			_, err := archive.ComputeTransactionHash(chain.Hash{}, envelope)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	})
 }
@@ -211,7 +212,7 @@ func FuzzState(f *testing.F) {
 			return
 		}
 		actual, err := archive.ParseState(expected.Encode())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual.ComputeHash() != expected.ComputeHash() || !slices.Equal(actual.ListBuckets(), expected.ListBuckets()) {
 			t.Errorf("expected %+v, actual %+v", expected, actual)
 		}
@@ -278,6 +279,6 @@ func BenchmarkReadHeaders(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		_, err := archive.ReadHeaders(bytes.NewReader(content), 127, nil)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }

@@ -10,25 +10,19 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func inflateBytes(t testing.TB, compressed []byte) []byte {
 	t.Helper()
 	reader := archive.NewDecompressor(bytes.NewReader(compressed))
 	defer reader.Close()
 	content, err := io.ReadAll(reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
@@ -38,7 +32,7 @@ func TestReferenceArchivesRoundTrip(t *testing.T) {
 			t.Parallel()
 			readFile := func(path string) []byte {
 				data, err := os.ReadFile(filepath.Join(reference.Directory, path))
-				requireNoError(t, err)
+				require.NoError(t, err)
 				return data
 			}
 			anchor := chain.Anchor{Ledger: reference.Range.Last, Hash: reference.LastHash}
@@ -49,12 +43,12 @@ func TestReferenceArchivesRoundTrip(t *testing.T) {
 					return inflateBytes(t, readFile(archive.GetCheckpointPath(category, checkpoint)))
 				}
 				ledgers, err := archive.ReadHeaders(bytes.NewReader(readContent(archive.CategoryLedger)), checkpoint, &anchor)
-				requireNoError(t, err)
-				requireNoError(t, archive.ReadTransactions(bytes.NewReader(readContent(archive.CategoryTransactions)), ledgers))
-				requireNoError(t, archive.ReadResults(bytes.NewReader(readContent(archive.CategoryResults)), ledgers))
+				require.NoError(t, err)
+				require.NoError(t, archive.ReadTransactions(bytes.NewReader(readContent(archive.CategoryTransactions)), ledgers))
+				require.NoError(t, archive.ReadResults(bytes.NewReader(readContent(archive.CategoryResults)), ledgers))
 				for _, category := range []archive.Category{archive.CategoryLedger, archive.CategoryTransactions, archive.CategoryResults} {
 					var file bytes.Buffer
-					requireNoError(t, archive.WriteCheckpointFile(&file, category, ledgers))
+					require.NoError(t, archive.WriteCheckpointFile(&file, category, ledgers))
 					if !bytes.Equal(inflateBytes(t, file.Bytes()), readContent(category)) {
 						t.Errorf("checkpoint %d: canonical %s file differs from the reference", checkpoint, category)
 					}
@@ -64,16 +58,16 @@ func TestReferenceArchivesRoundTrip(t *testing.T) {
 				}
 
 				state, err := archive.VerifyState(readFile(archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)), &ledgers[len(ledgers)-1])
-				requireNoError(t, err)
+				require.NoError(t, err)
 				reparsed, err := archive.VerifyState(state.Encode(), &ledgers[len(ledgers)-1])
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if reparsed.Levels != state.Levels || reparsed.NetworkPassphrase != state.NetworkPassphrase {
 					t.Errorf("checkpoint %d: encoded state differs from the reference", checkpoint)
 				}
 				for _, hash := range state.ListNewBuckets(laterState) {
 					content := inflateBytes(t, readFile(archive.GetBucketPath(hash)))
 					_, err := io.Copy(io.Discard, archive.NewBucketReader(bytes.NewReader(content), hash))
-					requireNoError(t, err)
+					require.NoError(t, err)
 				}
 				laterState = state
 				anchor = chain.Anchor{Ledger: ledgers[0].Sequence - 1, Hash: ledgers[0].PreviousHash}
@@ -86,7 +80,7 @@ func TestReferenceArchivesRoundTrip(t *testing.T) {
 func checkTransactionHashes(t *testing.T, networkID chain.Hash, ledger *chain.Ledger) {
 	t.Helper()
 	envelopes, err := archive.AppendEnvelopes(nil, ledger.Transactions)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := archive.CountResults(ledger.Results); actual != len(envelopes) {
 		t.Fatalf("ledger %d: expected %d results, actual %d", ledger.Sequence, len(envelopes), actual)
 	}
@@ -94,10 +88,10 @@ func checkTransactionHashes(t *testing.T, networkID chain.Hash, ledger *chain.Le
 		return
 	}
 	var results xdr.TransactionHistoryResultEntry
-	requireNoError(t, results.UnmarshalBinary(ledger.Results))
+	require.NoError(t, results.UnmarshalBinary(ledger.Results))
 	for _, envelope := range envelopes {
 		hash, err := archive.ComputeTransactionHash(networkID, envelope)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		index := slices.IndexFunc(results.TxResultSet.Results, func(pair xdr.TransactionResultPair) bool {
 			return chain.Hash(pair.TransactionHash) == hash
 		})
@@ -107,7 +101,7 @@ func checkTransactionHashes(t *testing.T, networkID chain.Hash, ledger *chain.Le
 		if expected, ok := results.TxResultSet.Results[index].Result.Result.GetInnerResultPair(); ok {
 			inner := xdr.TransactionEnvelopeView(envelope).MustFeeBump().MustTx().MustInnerTx().MustRaw()
 			actual, err := archive.ComputeTransactionHash(networkID, inner)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if actual != chain.Hash(expected.TransactionHash) {
 				t.Errorf("ledger %d: inner hash: expected %x, actual %s", ledger.Sequence, expected.TransactionHash, actual)
 			}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -13,7 +15,7 @@ import (
 func TestReadTrustedHashes(t *testing.T) {
 	expected := []chain.Anchor{{Ledger: 63, Hash: chain.Hash{0xab}}, {Ledger: 127, Hash: chain.Hash{0xcd}}}
 	var file strings.Builder
-	requireNoError(t, archive.WriteTrustedHashes(&file, expected))
+	require.NoError(t, archive.WriteTrustedHashes(&file, expected))
 	text, first := file.String(), expected[0].Hash.String()
 	for name, input := range map[string]struct{ text, expectedError string }{
 		"canonical":            {text, ""},
@@ -50,7 +52,7 @@ func FuzzTrustedHashes(f *testing.F) {
 			return
 		}
 		var file bytes.Buffer
-		requireNoError(t, archive.WriteTrustedHashes(&file, expected))
+		require.NoError(t, archive.WriteTrustedHashes(&file, expected))
 		if actual, err := archive.ReadTrustedHashes(&file); err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("expected %v, actual %v, %v", expected, actual, err)
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -33,7 +35,7 @@ func generateBatches(changeCount int) [][]Change {
 func replayBatches(b *testing.B, directory *Directory, batches [][]Change) *List {
 	list := New(directory)
 	for index, changes := range batches {
-		requireNoError(b, list.AddBatch(chain.Sequence(index+1), 19, changes))
+		require.NoError(b, list.AddBatch(chain.Sequence(index+1), 19, changes))
 	}
 	return list
 }
@@ -85,7 +87,7 @@ func BenchmarkMerge(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				output, err := description.run(directory, nil)
-				requireNoError(b, err)
+				require.NoError(b, err)
 				b.SetBytes(int64(len(output.data)))
 				output.releaseSuperseded()
 			}
@@ -121,7 +123,7 @@ func BenchmarkWriteAnswer(b *testing.B) {
 		queries[index] = encodeQuery(0, selectors)
 	}
 	for index := 0; b.Loop(); index++ {
-		requireNoError(b, served.WriteAnswer(io.Discard, queries[index%len(queries)], nil))
+		require.NoError(b, served.WriteAnswer(io.Discard, queries[index%len(queries)], nil))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount), "ns/key")
 }

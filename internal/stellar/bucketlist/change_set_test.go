@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -25,13 +27,13 @@ func TestChangeSetEqualsTheMergeOfItsLedgers(t *testing.T) {
 				}
 			}
 			fresh, err := buildFreshBucket(19, changes)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			inputs = append(inputs, bytes.NewReader(fresh.data))
 		}
 		var expected bytes.Buffer
-		requireNoError(t, MergeStreams(&expected, inputs))
+		require.NoError(t, MergeStreams(&expected, inputs))
 		actual, err := set.EncodeBucket(19)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !bytes.Equal(expected.Bytes(), actual) {
 			t.Errorf("%d ledgers: expected a bucket of %d bytes, actual a different one of %d", ledgerCount, expected.Len(), len(actual))
 		}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -218,7 +219,7 @@ func (s *fakeDeepSource) OpenScanned(position Position, hash chain.Hash) RemoteP
 		s.t.Errorf("hash of %+v: expected %s, actual %s", position, expected, hash)
 	}
 	served, err := s.loadServed(hash)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return &fakeParts{source: s, buckets: []*ServedBucket{served}}
 }
 

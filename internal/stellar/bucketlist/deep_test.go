@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -26,7 +27,7 @@ func (h *deepHistory) restoreShallow(t *testing.T, directory *Directory, checkpo
 	}
 	options.Source = source
 	list, err := RestoreShallow(t.Context(), directory, state, &h.bucketServer, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(list.Close)
 	return list, source
 }
@@ -56,7 +57,7 @@ func listScanPrefixes(keys [][]byte) (prefixes [][]byte) {
 }
 
 func scanEntries(t failer, list *List, keyPrefix []byte) (entries []byte) {
-	requireNoError(t, list.Scan(keyPrefix, func(entry []byte) { entries = append(entries, entry...) }))
+	require.NoError(t, list.Scan(keyPrefix, func(entry []byte) { entries = append(entries, entry...) }))
 	return entries
 }
 
@@ -69,10 +70,10 @@ func requireEqualReads(t *testing.T, random *rand.Rand, keys [][]byte, whole, sh
 	for range random.IntN(3) {
 		prefetch.AddScan(prefixes[random.IntN(len(prefixes))])
 	}
-	requireNoError(t, prefetch.Fetch(nil))
+	require.NoError(t, prefetch.Fetch(nil))
 	for _, ledgerKey := range keys {
 		expected, _, err := whole.Get(nil, ledgerKey)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual, isFound, err := shallow.Get(nil, ledgerKey)
 		if err != nil || !bytes.Equal(expected, actual) || isFound != (expected != nil) {
 			t.Fatalf("ledger %d: key %x: expected %x, actual %x, %v", whole.Ledger(), ledgerKey, expected, actual, err)
@@ -91,9 +92,9 @@ func requireEqualReads(t *testing.T, random *rand.Rand, keys [][]byte, whole, sh
 // requireEqualSnapshots returns the number of remote buckets among the new ones, and of those with shadows.
 func (h *deepHistory) requireEqualSnapshots(t *testing.T, whole, shallow *List) (remoteCount, shadowCount int) {
 	expectedLevels, expectedBuckets, err := whole.GetSnapshot()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actualLevels, actualBuckets, err := shallow.GetSnapshot()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expectedLevels != actualLevels || !slices.EqualFunc(expectedBuckets, actualBuckets, func(a, b chain.Bucket) bool { return a.Hash() == b.Hash() }) {
 		t.Fatalf("ledger %d: expected %d new buckets and %v, actual %d and %v", whole.Ledger(), len(expectedBuckets), expectedLevels, len(actualBuckets), actualLevels)
 	}
@@ -119,7 +120,7 @@ type sessionCounts struct{ remoteBuckets, bucketsWithShadows, overlays, rebases,
 // compareSession advances a whole and a shallow list from start to last.
 func (h *deepHistory) compareSession(t *testing.T, random *rand.Rand, start, last chain.Sequence, options DeepOptions, counts *sessionCounts) {
 	whole, err := Restore(t.Context(), nil, start, *h.levels[start], h.fetchBucket)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer whole.Close()
 	var directory *Directory
 	if last-start < 8192 && random.IntN(2) == 0 { // The overlay is then a file, and with a small cache the resident entries too.
@@ -142,7 +143,7 @@ func (h *deepHistory) compareSession(t *testing.T, random *rand.Rand, start, las
 			clone = shallow.Clone()
 		}
 		isRebased, err := shallow.RebaseIfLarge()
-		if requireNoError(t, err); isRebased != (clone != nil) {
+		if require.NoError(t, err); isRebased != (clone != nil) {
 			t.Fatalf("ledger %d: RebaseIfLarge: expected %v, actual %v", whole.Ledger(), clone != nil, isRebased)
 		}
 		if isRebased {
@@ -209,10 +210,10 @@ func TestPrefetchedReadsAreNoMisses(t *testing.T) {
 			prefetch.AddKey(ledgerKey)
 		}
 	}
-	requireNoError(t, prefetch.Fetch(nil))
+	require.NoError(t, prefetch.Fetch(nil))
 	for _, ledgerKey := range h.keys {
 		_, _, err := list.Get(nil, ledgerKey)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	_, _, err := list.Get(nil, getEntryKey(t, newAccountEntry(1000, 0)))
 	if err != nil || source.missCount != 1 {
@@ -228,7 +229,7 @@ func TestLargeResidentEntriesAreAFileWhileAListUsesThem(t *testing.T) {
 		t.Fatal("the resident entries are in memory")
 	}
 	list.Close()
-	requireNoError(t, flipBit(file.getPath(), int(file.footer.ContentSize)-1))
+	require.NoError(t, flipBit(file.getPath(), int(file.footer.ContentSize)-1))
 	if err := clone.Scan(binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeLiquidityPool)), func([]byte) {}); !isDamageError(err) {
 		t.Errorf("scan of a damaged file: expected a DiskError, actual %v", err)
 	}
@@ -243,7 +244,7 @@ func TestLargeResidentEntriesAreAFileWhileAListUsesThem(t *testing.T) {
 func TestFailedQueryIsNeverAnAbsentEntry(t *testing.T) {
 	h := newDeepHistory(t, 1, 8191, 2, 500)
 	whole, err := Restore(t.Context(), nil, h.last, *h.levels[h.last], h.fetchBucket)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer whole.Close()
 	list, source := h.restoreShallow(t, nil, h.last, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 1 << 20})
 	source.queryErr = errors.New("the store is away")
@@ -269,7 +270,7 @@ func TestDeepScheduleMatchesAList(t *testing.T) {
 	list := New(nil)
 	defer list.Close()
 	for ledger := chain.Sequence(1); ledger <= last; ledger++ {
-		requireNoError(t, list.AddBatch(ledger, 19, []Change{{Kind: Live, Data: newAccountEntry(0, ledger)}}))
+		require.NoError(t, list.AddBatch(ledger, 19, []Change{{Kind: Live, Data: newAccountEntry(0, ledger)}}))
 		if !ledger.IsCheckpoint() {
 			continue
 		}
@@ -348,7 +349,7 @@ func TestCommitCheckpointIsTheFirstThatListsABucket(t *testing.T) {
 func TestPrefetchOmitsLocalKeysWithoutCausingAMiss(t *testing.T) {
 	h := newDeepHistory(t, 1, 8191, 2, 500)
 	whole, err := Restore(t.Context(), nil, h.last, *h.levels[h.last], h.fetchBucket)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer whole.Close()
 	list, source := h.restoreShallow(t, nil, h.last, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 1 << 20})
 	prefetch, keysByTag, visitedTags := list.NewPrefetch(false), map[tag][][]byte{}, map[tag]bool{}
@@ -358,7 +359,7 @@ func TestPrefetchOmitsLocalKeysWithoutCausingAMiss(t *testing.T) {
 		parsed, _ := parseKey(ledgerKey)
 		keysByTag[parsed.computeTag()] = append(keysByTag[parsed.computeTag()], ledgerKey)
 	}
-	requireNoError(t, prefetch.Fetch(func(entry []byte) {
+	require.NoError(t, prefetch.Fetch(func(entry []byte) {
 		parsed, _ := parseEntryKey(entry)
 		visitedTags[parsed.computeTag()] = true
 	}))
@@ -370,7 +371,7 @@ func TestPrefetchOmitsLocalKeysWithoutCausingAMiss(t *testing.T) {
 		}
 		if len(keys) == 1 { // A local key also excludes the others with its tag, which then cost a miss.
 			_, _, err := list.Get(nil, keys[0])
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 	if source.missCount != 0 || excludedCount == 0 {

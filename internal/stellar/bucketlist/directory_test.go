@@ -15,6 +15,8 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 )
@@ -35,7 +37,7 @@ func newDirectoryFixture(t *testing.T) *directoryFixture {
 	}
 	list := New(nil)
 	defer list.Close()
-	requireNoError(t, list.AddBatch(1, 19, changes))
+	require.NoError(t, list.AddBatch(1, 19, changes))
 	fixture := &directoryFixture{}
 	fixture.levels, _ = fixture.publishSnapshot(t, list)
 	fixture.hash = fixture.levels[0].Curr
@@ -45,7 +47,7 @@ func newDirectoryFixture(t *testing.T) *directoryFixture {
 func (f *directoryFixture) restoreList(t *testing.T, directory *Directory) *List {
 	t.Helper()
 	list, err := Restore(t.Context(), directory, 1, f.levels, f.fetchBucket)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(list.Close)
 	return list
 }
@@ -114,7 +116,7 @@ func TestConcurrentRestoresFetchOnce(t *testing.T) {
 func TestStalledDownloadIsBypassed(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{StallTimeout: 50 * time.Millisecond})
 	stalled, err := directory.claimDownload(fixture.hash)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stalled.close()
 	requireFixtureEntries(t, fixture.restoreList(t, directory))
 }
@@ -122,7 +124,7 @@ func TestStalledDownloadIsBypassed(t *testing.T) {
 func TestWaitForDownloadEndsWithContext(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{StallTimeout: time.Hour})
 	active, err := directory.claimDownload(fixture.hash)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer active.close()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
@@ -134,17 +136,17 @@ func TestWaitForDownloadEndsWithContext(t *testing.T) {
 func TestPartialDownloadsAreDiscarded(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{StallTimeout: time.Hour})
 	garbage := strings.Repeat("x", 2*blockSizeBytes)
-	requireNoError(t, os.WriteFile(directory.getTemporaryPath(fixture.hash.String()+"-0"), []byte(garbage), 0o644))
+	require.NoError(t, os.WriteFile(directory.getTemporaryPath(fixture.hash.String()+"-0"), []byte(garbage), 0o644))
 	list, err := Restore(t.Context(), directory, 1, fixture.levels, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		if err := consume(io.MultiReader(strings.NewReader(garbage), iotest.ErrReader(io.ErrUnexpectedEOF))); !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Errorf("first attempt: expected the read error, actual %v", err)
 		}
 		return fixture.fetchBucket(ctx, hash, consume)
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer list.Close()
 	requireFixtureEntries(t, list)
-	requireNoError(t, list.Verify())
+	require.NoError(t, list.Verify())
 	requireFileCount(t, directory, 1)
 }
 
@@ -165,7 +167,7 @@ func TestDamagedFileIsFetchedAgain(t *testing.T) {
 				}
 			}})
 			fixture.restoreList(t, directory).Close()
-			requireNoError(t, damage(directory.getBucketPath(fixture.hash)))
+			require.NoError(t, damage(directory.getBucketPath(fixture.hash)))
 			requireFixtureEntries(t, fixture.restoreList(t, directory))
 			fixture.requireFetchCount(t, 2)
 			if reportCount.Load() != 1 {
@@ -185,7 +187,7 @@ func TestDamageToOpenFileIsNeverServed(t *testing.T) {
 			list := fixture.restoreList(t, directory)
 			source := list.levels[0].curr
 			firstKey := getEntryKey(t, source.getRecord(0).getPayload())
-			requireNoError(t, damage(directory.getBucketPath(fixture.hash)))
+			require.NoError(t, damage(directory.getBucketPath(fixture.hash)))
 
 			if _, _, err := list.Get(nil, firstKey); !isDamageError(err) {
 				t.Errorf("Get: expected damage, actual %v", err)
@@ -204,7 +206,7 @@ func TestDamageToOpenFileIsNeverServed(t *testing.T) {
 func TestMergeOfTruncatedFileFails(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{})
 	list := fixture.restoreList(t, directory)
-	requireNoError(t, os.Truncate(directory.getBucketPath(fixture.hash), 0))
+	require.NoError(t, os.Truncate(directory.getBucketPath(fixture.hash), 0))
 	description := merge{older: list.levels[0].curr, newer: buildTestBucket(t, Change{Live, newAccountEntry(1, 2)})}
 	if _, err := description.run(directory, nil); !isDamageError(err) {
 		t.Fatalf("expected damage, actual %v", err)
@@ -214,14 +216,14 @@ func TestMergeOfTruncatedFileFails(t *testing.T) {
 func TestDeletedDirectoryIsTolerated(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{})
 	list := fixture.restoreList(t, directory)
-	requireNoError(t, os.RemoveAll(directory.path))
+	require.NoError(t, os.RemoveAll(directory.path))
 	requireFixtureEntries(t, list)
 	requireFixtureEntries(t, fixture.restoreList(t, directory))
 }
 
 func TestOnlyUnreferencedFilesAreEvicted(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{MaxUnreferencedBytes: 1})
-	requireNoError(t, os.WriteFile(filepath.Join(directory.path, "merge-ABANDONED"+temporaryExtension), nil, 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(directory.path, "merge-ABANDONED"+temporaryExtension), nil, 0o644))
 	first, second := fixture.restoreList(t, directory), fixture.restoreList(t, directory)
 	first.Close()
 	requireFileCount(t, directory, 1)
@@ -233,10 +235,10 @@ func TestForeignFilesAreNotEvicted(t *testing.T) {
 	directory := openTestDirectory(t, DirectoryOptions{})
 	for _, name := range []string{"download" + temporaryExtension, "backup" + bucketExtension} {
 		path := filepath.Join(directory.path, name)
-		requireNoError(t, os.WriteFile(path, []byte("content"), 0o644))
+		require.NoError(t, os.WriteFile(path, []byte("content"), 0o644))
 		directory.evictFiles(0)
 		_, err := os.Stat(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -245,7 +247,7 @@ func TestSupersededMergeOutputsAreRemoved(t *testing.T) {
 	list := New(directory)
 	defer list.Close()
 	for ledger := chain.Sequence(1); ledger <= 200; ledger++ {
-		requireNoError(t, list.AddBatch(ledger, 19, []Change{{Init, newAccountEntry(int(ledger), ledger)}}))
+		require.NoError(t, list.AddBatch(ledger, 19, []Change{{Init, newAccountEntry(int(ledger), ledger)}}))
 	}
 	expected := 0
 	for _, current := range list.levels {
@@ -264,7 +266,7 @@ func TestSupersededMergeOutputsOfAnySizeAreRemoved(t *testing.T) {
 	list := New(directory)
 	defer list.Close()
 	for ledger := chain.Sequence(1); ledger <= 200; ledger++ {
-		requireNoError(t, list.AddBatch(ledger, 19, []Change{{Live, newAccountEntry(0, ledger)}}))
+		require.NoError(t, list.AddBatch(ledger, 19, []Change{{Live, newAccountEntry(0, ledger)}}))
 	}
 	if paths, _ := filepath.Glob(filepath.Join(directory.path, "*")); len(paths) == 0 || len(paths) > 2*LevelCount {
 		t.Errorf("expected at most two files for each level, actual %d", len(paths))
@@ -283,7 +285,7 @@ func TestFullDiskEvictsAndIsReported(t *testing.T) {
 
 func TestFetchedBucketWithoutContentIsNoDiskError(t *testing.T) {
 	directory, err := OpenDirectory(t.TempDir(), DirectoryOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = directory.LoadServed(t.Context(), sha256.Sum256(nil), func(_ context.Context, _ chain.Hash, consume func(io.Reader) error) error {
 		return consume(strings.NewReader(""))
 	})

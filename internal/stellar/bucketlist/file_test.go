@@ -4,6 +4,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/testutil"
 )
@@ -19,7 +21,7 @@ func (f slowUnmapFile) Unmap([]byte) { <-f.isAllowed }
 func TestReleaseOfALargeBucketDoesNotWaitForItsPagesToBeFreed(t *testing.T) {
 	file := &bucketFile{directory: openTestDirectory(t, DirectoryOptions{}), footer: fileFooter{ContentSize: 2 << 30}}
 	handle, err := vfs.OS{}.OpenCacheFile(file.getPath(), true)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	isAllowed, isReleased := make(chan struct{}), make(chan struct{}, 1)
 	file.handle = slowUnmapFile{handle, isAllowed}
 	go func() {

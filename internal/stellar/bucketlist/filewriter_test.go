@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -28,7 +30,7 @@ func TestFileOfAnotherVersionIsDroppedWithoutBlame(t *testing.T) {
 	directory := openTestDirectory(t, DirectoryOptions{ReportDamage: func(err error) { t.Errorf("unexpected damage: %v", err) }})
 	footer := fileFooter{Magic: fileMagic - 1, Hash: chain.Hash{1}}
 	path := directory.getBucketPath(footer.Hash)
-	requireNoError(t, os.WriteFile(path, footer.encode(), 0o600))
+	require.NoError(t, os.WriteFile(path, footer.encode(), 0o600))
 	opened, err := directory.openBucket(footer.Hash)
 	if _, statErr := os.Stat(path); opened != nil || err != nil || statErr == nil {
 		t.Fatalf("expected no bucket, no error and no file, actual %v, %v and %v", opened, err, statErr)

@@ -3,6 +3,8 @@ package bucketlist
 import (
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestFilterInPartsEqualsTheWholeFilter(t *testing.T) {
@@ -15,16 +17,16 @@ func TestFilterInPartsEqualsTheWholeFilter(t *testing.T) {
 	var expected filter
 	for _, maxFilterBytes := range []int{0, 8 << 10, 30_000} {
 		output, err := newFileBuilder(openTestDirectory(t, DirectoryOptions{MaxFilterBytes: maxFilterBytes}), 19, source.getSizeBytes(), len(changes))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer output.close()
 		if actual := 8 * len(output.writer.filterPart); maxFilterBytes > 0 && actual > maxFilterBytes {
 			t.Errorf("memory of the filter: expected at most %d bytes, actual %d", maxFilterBytes, actual)
 		}
 		output.appendRun(source, 0, len(changes))
 		written, err := output.finish()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer written.Release()
-		if requireNoError(t, written.file.verify()); expected == nil {
+		if require.NoError(t, written.file.verify()); expected == nil {
 			expected = written.filter
 		}
 		if len(expected) == 0 || !slices.Equal(expected, written.filter) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 )
 
 // newOfferTombstone returns the removal of an offer of the one account that has them all.
@@ -27,7 +28,7 @@ func openServedRun(t testing.TB, recordCount int, newChange func(number int) Cha
 	for number := range 2 * recordCount {
 		change := newChange(number)
 		parsed, err := parsePayloadKey(change.Kind, change.Data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		selectors = append(selectors, parsed.computeSelector())
 		if number%2 == 0 {
 			changes = append(changes, change)
@@ -54,7 +55,7 @@ func TestLookupInARunOfOnePrefixReadsOneBlock(t *testing.T) {
 		}
 		var actual bytes.Buffer
 		query := encodeQuery(0, selectors)
-		requireNoError(t, served.WriteAnswer(&actual, query, nil))
+		require.NoError(t, served.WriteAnswer(&actual, query, nil))
 		if expected := int(served.SizeBytes()) - len(appendMetadata(nil, 19)); actual.Len() != expected {
 			t.Errorf("%s: expected an answer of %d bytes, actual %d", name, expected, actual.Len())
 		}
@@ -82,7 +83,7 @@ func BenchmarkWriteAnswerInARunOfOnePrefix(b *testing.B) {
 		query := encodeQuery(0, selectors[recordCount:][:keyCount])
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				requireNoError(b, served.WriteAnswer(io.Discard, query, nil))
+				require.NoError(b, served.WriteAnswer(io.Discard, query, nil))
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount), "ns/key")
 			b.ReportMetric(float64(len(query))/keyCount, "B/key")

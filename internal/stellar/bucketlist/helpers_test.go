@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -19,15 +20,9 @@ import (
 
 // failer is implemented by testing.TB and *rapid.T.
 type failer interface {
+	require.TestingT
 	Helper()
 	Fatalf(format string, arguments ...any)
-}
-
-func requireNoError(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
 }
 
 func encodeXDR(value encoding.BinaryMarshaler) []byte {
@@ -59,14 +54,14 @@ func newDataEntry(account int, name string, ledger chain.Sequence) []byte {
 func getEntryKey(t failer, entry []byte) []byte {
 	t.Helper()
 	ledgerKey, err := AppendKey(nil, entry)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return ledgerKey
 }
 
 func openTestDirectory(t testing.TB, options DirectoryOptions) *Directory {
 	t.Helper()
 	directory, err := OpenDirectory(t.TempDir(), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return directory
 }
 
@@ -80,14 +75,14 @@ type bucketServer struct {
 func (s *bucketServer) publishSnapshot(t failer, list *List) (levels [LevelCount]Level, hashes []chain.Hash) {
 	t.Helper()
 	levels, newBuckets, err := list.GetSnapshot()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if s.contents == nil {
 		s.contents = map[chain.Hash][]byte{}
 	}
 	for _, published := range newBuckets {
 		var content bytes.Buffer
 		_, err := published.WriteTo(&content)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := chain.Hash(sha256.Sum256(content.Bytes())); actual != published.Hash() {
 			t.Fatalf("bucket content hash: expected %s, actual %s", published.Hash(), actual)
 		}

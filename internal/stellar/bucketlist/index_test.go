@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // A miss would expose an older version of the entry, which a divergence need not reveal.
@@ -19,12 +21,12 @@ func openDamageableList(t *testing.T) (*bucketFile, func(offset int64, content [
 	}
 	source, fixture, directory := New(nil), &directoryFixture{}, openTestDirectory(t, DirectoryOptions{})
 	defer source.Close()
-	requireNoError(t, source.AddBatch(1, 19, changes))
+	require.NoError(t, source.AddBatch(1, 19, changes))
 	fixture.levels, _ = fixture.publishSnapshot(t, source)
 	list := fixture.restoreList(t, directory)
 	mapped := list.levels[0].curr.file
 	file, err := os.OpenFile(mapped.getPath(), os.O_RDWR, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = file.Close() })
 	var keys [][]byte
 	for _, change := range changes {
@@ -33,7 +35,7 @@ func openDamageableList(t *testing.T) (*bucketFile, func(offset int64, content [
 	return mapped, func(offset int64, content []byte) {
 		original := bytes.Clone(mapped.mapping[offset:][:len(content)])
 		_, err := file.WriteAt(content, offset)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for keyIndex, key := range keys {
 			if entry, _, err := list.Get(nil, key); !isDamageError(err) && !bytes.Equal(entry, changes[keyIndex].Data) {
 				t.Fatalf("%d damaged bytes at index offset %d: entry %d: expected %x, actual %x, error %v", len(content), offset-mapped.footer.IndexOffset, keyIndex, changes[keyIndex].Data, entry, err)
@@ -44,7 +46,7 @@ func openDamageableList(t *testing.T) (*bucketFile, func(offset int64, content [
 			t.Fatalf("%d damaged bytes at index offset %d: expected %d accounts, actual %d, error %v", len(content), offset-mapped.footer.IndexOffset, minInterpolatedRecordCount, accountCount, err)
 		}
 		_, err = file.WriteAt(original, offset)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -78,10 +80,10 @@ func TestMergeDoesNotCopyADamagedTag(t *testing.T) {
 	t.Parallel()
 	mapped, _ := openDamageableList(t)
 	file, err := os.OpenFile(mapped.getPath(), os.O_RDWR, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	_, err = file.WriteAt([]byte{mapped.mapping[mapped.footer.IndexOffset+1] ^ 3}, mapped.footer.IndexOffset+1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := (&merge{older: mapped.newView(mapped.mapping), dropDead: true}).run(nil, nil); !isDamageError(err) {
 		t.Errorf("expected damage, actual %v", err)
 	}

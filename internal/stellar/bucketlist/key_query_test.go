@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 )
@@ -31,7 +32,7 @@ func TestKeyThatNoRecordCanHoldIsAbsentWithoutAQuery(t *testing.T) {
 	parts := boundedParts{&fakeParts{source: &fakeDeepSource{}, buckets: []*ServedBucket{served}}, archive.MaxRecordBytes}
 	keys := []string{oversizedKey, storedKey, oversizedKey, oversizedKey, storedKey}
 	found, err := queryKeys(parts, keys, false)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, located := range found {
 		if expected, actual := keys[index] == storedKey, located.record != nil; actual != expected {
 			t.Errorf("key %d is found: expected %t, actual %t", index, expected, actual)

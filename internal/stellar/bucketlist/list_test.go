@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"ledgersync/internal/stellar/chain"
@@ -59,7 +60,7 @@ func TestListMatchesModel(t *testing.T) {
 		versions := rapid.SampledFrom([][2]uint32{{1, 10}, {10, 11}, {11, 12}, {19, 19}, {19, 23}}).Draw(t, "versions")
 		upgradeLedger := chain.Sequence(rapid.IntRange(1, 200).Draw(t, "upgradeLedger"))
 		directory, err := OpenDirectory(path, DirectoryOptions{MaxMemoryBucketBytes: rapid.IntRange(4<<10, 128<<10).Draw(t, "memoryBytes"), ArenaBytes: rapid.IntRange(0, 1<<20).Draw(t, "arenaBytes"), MaxUnreferencedBytes: 1})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var server bucketServer
 		expected, actual := New(nil), New(directory)
 		defer func() { expected.Close(); actual.Close() }()
@@ -73,13 +74,13 @@ func TestListMatchesModel(t *testing.T) {
 			if model.random.IntN(20) == 0 {
 				actual.SetHorizon(ledger + chain.Sequence(model.random.IntN(200)))
 				savepoint := actual.Clone()
-				requireNoError(t, actual.AddBatch(ledger, version, nil))
-				requireNoError(t, actual.AddBatch(ledger+1, version, nil))
+				require.NoError(t, actual.AddBatch(ledger, version, nil))
+				require.NoError(t, actual.AddBatch(ledger+1, version, nil))
 				actual.Close()
 				actual = savepoint
 			}
-			requireNoError(t, expected.AddBatch(ledger, version, changes))
-			requireNoError(t, actual.AddBatch(ledger, version, changes))
+			require.NoError(t, expected.AddBatch(ledger, version, changes))
+			require.NoError(t, actual.AddBatch(ledger, version, changes))
 			if expected.Hash() != actual.Hash() {
 				t.Fatalf("ledger %d: hash: expected %s, actual %s", ledger, expected.Hash(), actual.Hash())
 			}
@@ -97,7 +98,7 @@ func TestListMatchesModel(t *testing.T) {
 			if model.random.IntN(3) == 0 {
 				actual.Close()
 				actual, err = Restore(t.Context(), directory, ledger, actualLevels, server.fetchBucket)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 		}
 	})
@@ -108,16 +109,16 @@ func TestRestoreAfterUpgradeOfEmptyList(t *testing.T) {
 	var server bucketServer
 	expected := New(nil)
 	for ledger := chain.Sequence(1); ledger <= 191; ledger++ {
-		requireNoError(t, expected.AddBatch(ledger, 10+uint32(min(ledger/64, 1)), nil))
+		require.NoError(t, expected.AddBatch(ledger, 10+uint32(min(ledger/64, 1)), nil))
 		if ledger.IsCheckpoint() {
 			server.publishSnapshot(t, expected)
 		}
 	}
 	levels, _ := server.publishSnapshot(t, expected)
 	actual, err := Restore(t.Context(), nil, 191, levels, server.fetchBucket)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for ledger := chain.Sequence(192); ledger <= 256; ledger++ {
-		requireNoError(t, errors.Join(expected.AddBatch(ledger, 11, nil), actual.AddBatch(ledger, 11, nil)))
+		require.NoError(t, errors.Join(expected.AddBatch(ledger, 11, nil), actual.AddBatch(ledger, 11, nil)))
 	}
 	if expected.Hash() != actual.Hash() {
 		t.Fatalf("hash: expected %s, actual %s", expected.Hash(), actual.Hash())
@@ -127,7 +128,7 @@ func TestRestoreAfterUpgradeOfEmptyList(t *testing.T) {
 func buildTestBucket(t failer, changes ...Change) *bucket {
 	t.Helper()
 	fresh, err := buildFreshBucket(19, changes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return fresh.seal()
 }
 
@@ -173,14 +174,14 @@ func TestMergeInFileEqualsMergeInMemory(t *testing.T) {
 	}
 	description := merge{older: buildTestBucket(t, older...), newer: buildTestBucket(t, newer...)}
 	expected, err := description.run(nil, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, err := description.run(openTestDirectory(t, DirectoryOptions{MaxMemoryBucketBytes: 1}), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer actual.Release()
 	if actual.file == nil || actual.hash != expected.hash || !bytes.Equal(actual.data, expected.data) || !slices.Equal(actual.slots, expected.slots) {
 		t.Fatalf("bucket in file %s differs from bucket in memory %s", actual.hash, expected.hash)
 	}
-	requireNoError(t, actual.file.verify())
+	require.NoError(t, actual.file.verify())
 }
 
 func TestAddBatchRejectsInvalidInput(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -21,7 +23,7 @@ func TestRestoreRestartsAMergeFromItsInputs(t *testing.T) {
 	var server bucketServer
 	addLedger := func(list *List) {
 		ledger := list.Ledger() + 1
-		requireNoError(t, list.AddBatch(ledger, 10, []Change{{Kind: Live, Data: newAccountEntry(int(ledger*ledger%37), ledger)}}))
+		require.NoError(t, list.AddBatch(ledger, 10, []Change{{Kind: Live, Data: newAccountEntry(int(ledger*ledger%37), ledger)}}))
 	}
 	expected := New(nil)
 	defer expected.Close()
@@ -38,9 +40,9 @@ func TestRestoreRestartsAMergeFromItsInputs(t *testing.T) {
 		`2, "curr": "%s", "snap": "%s", "shadow": ["%s", "%s", "%s", "%s"]`,
 		levels[index].Curr, levels[index-1].Snap, shadows[0].Curr, shadows[0].Snap, shadows[1].Curr, shadows[1].Snap), 1)
 	parsed, err := archive.ParseState(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, err := RestoreState(t.Context(), nil, parsed, &server)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer actual.Close()
 	addLedger(expected)
 	if addLedger(actual); expected.Hash() != actual.Hash() {
@@ -56,7 +58,7 @@ func TestDamagedFileNeverChangesAPublishedPendingMerge(t *testing.T) {
 	defer source.Close()
 	var before, expected [LevelCount]Level
 	for ledger := chain.Sequence(1); ledger <= start; ledger++ {
-		requireNoError(t, source.AddBatch(ledger, 10, []Change{{Kind: Live, Data: newAccountEntry(int(ledger%100), ledger)}}))
+		require.NoError(t, source.AddBatch(ledger, 10, []Change{{Kind: Live, Data: newAccountEntry(int(ledger%100), ledger)}}))
 		if expected, _ = server.publishSnapshot(t, source); ledger == start-chain.CheckpointLedgers {
 			before = expected
 		}
@@ -70,11 +72,11 @@ func TestDamagedFileNeverChangesAPublishedPendingMerge(t *testing.T) {
 	for name, damaged := range map[string]chain.Hash{"input": expected[index-1].Snap, "shadow": before[index-2].Snap} {
 		directory := openTestDirectory(t, DirectoryOptions{})
 		list, err := RestoreState(t.Context(), directory, &state, &server)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer list.Close()
 		// The last byte of the account ID of each record.
 		for offset := 51; offset < len(server.contents[damaged]); offset += recordHeaderSizeBytes + len(newAccountEntry(0, 1)) {
-			requireNoError(t, flipBit(directory.getBucketPath(damaged), offset))
+			require.NoError(t, flipBit(directory.getBucketPath(damaged), offset))
 		}
 		if actual, _, err := list.GetSnapshot(); !isDamageError(err) {
 			t.Errorf("damaged %s: expected a damage error, actual %v and output %s instead of %s", name, err, actual[index].Next, expected[index].Next)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -39,7 +40,7 @@ func newContentFetch(content []byte) FetchFunc {
 
 func loadServedContent(t testing.TB, content []byte) *ServedBucket {
 	served, err := openTestDirectory(t, DirectoryOptions{}).LoadServed(t.Context(), sha256.Sum256(content), newContentFetch(content))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(served.Release)
 	return served
 }
@@ -69,13 +70,13 @@ func newServedFixture(t *testing.T, recordCount int) *servedFixture {
 	var err error
 	f.served, content = openServedBucket(t, changes)
 	f.file, err = os.OpenFile(f.served.file.getPath(), os.O_RDWR, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { f.file.Close() })
 	f.intact, err = io.ReadAll(f.file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, query := range f.queries {
 		answer, err := f.getAnswer(query)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.answers = append(f.answers, answer)
 	}
 	if actual := len(f.answers[0]) + len(f.answers[1]) + len(appendMetadata(nil, 19)); actual != len(content) {
@@ -93,7 +94,7 @@ func (f *servedFixture) getAnswer(query []byte) ([]byte, error) {
 // requireNoWrongAnswer overwrites the file at offset, makes every query and restores the file. It reports whether any query failed.
 func (f *servedFixture) requireNoWrongAnswer(t *testing.T, offset int, damaged []byte) (isDetected bool) {
 	_, err := f.file.WriteAt(damaged, int64(offset))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, query := range f.queries {
 		actual, err := f.getAnswer(query)
 		if isDetected = isDetected || err != nil; err != nil && !errors.Is(err, ErrDamaged) || err == nil && !bytes.Equal(actual, f.answers[index]) {
@@ -101,7 +102,7 @@ func (f *servedFixture) requireNoWrongAnswer(t *testing.T, offset int, damaged [
 		}
 	}
 	_, err = f.file.WriteAt(f.intact[offset:][:len(damaged)], int64(offset))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return isDetected
 }
 
@@ -146,7 +147,7 @@ func TestServedBucketWithAWrongPageGivesNoWrongAnswer(t *testing.T) {
 
 func TestServedBucketReportsATruncatedFile(t *testing.T) {
 	f := newServedFixture(t, 200)
-	requireNoError(t, f.file.Truncate(0))
+	require.NoError(t, f.file.Truncate(0))
 	if _, err := f.getAnswer(f.queries[0]); !errors.Is(err, ErrDamaged) {
 		t.Errorf("expected ErrDamaged, actual %v", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -21,9 +22,9 @@ import (
 func readReferenceState(t *testing.T, reference testutil.ReferenceArchive, ledger chain.Sequence) (*archive.State, [LevelCount]Level) {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join(reference.Directory, archive.GetCheckpointPath(archive.CategoryHistory, ledger)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	state, err := archive.ParseState(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var levels [LevelCount]Level
 	for index, current := range state.Levels {
 		levels[index] = Level{current.Curr, current.Snap, current.Next.Output, current.Next.State == archive.NextOutput}
@@ -53,7 +54,7 @@ func TestRestoredMergesMatchNextCheckpoint(t *testing.T) {
 			for ledger := reference.Range.First.Checkpoint(); ledger < reference.Range.Last; ledger += chain.CheckpointLedgers {
 				state, levels := readReferenceState(t, reference, ledger)
 				list, err := Restore(t.Context(), directory, ledger, levels, newReferenceFetch(reference))
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if expected := state.Levels.ComputeHash(); list.Hash() != expected {
 					t.Errorf("ledger %d: list hash: expected %s, actual %s", ledger, expected, list.Hash())
 				}
@@ -64,7 +65,7 @@ func TestRestoredMergesMatchNextCheckpoint(t *testing.T) {
 				for index := 4; index < LevelCount; index++ {
 					if next := list.levels[index].next; next != nil && getCommitLedger(ledger, index) == ledger+1 {
 						output, err := next.getOutput(directory)
-						requireNoError(t, err)
+						require.NoError(t, err)
 						if expected := following.Levels[index].Curr; output.Hash() != expected {
 							t.Errorf("ledger %d, level %d: merge output: expected %s, actual %s", ledger, index, expected, output.Hash())
 						}
@@ -86,7 +87,7 @@ func TestKeysMatchReferenceBuckets(t *testing.T) {
 			t.Parallel()
 			_, levels := readReferenceState(t, reference, reference.Range.Last)
 			list, err := Restore(t.Context(), nil, reference.Range.Last, levels, newReferenceFetch(reference))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer list.Close()
 			visited := map[string]bool{}
 			for _, current := range list.levels {
@@ -108,9 +109,9 @@ func checkReferenceBucket(t *testing.T, list *List, source *bucket, visited map[
 		ledgerKey, expected := current.getPayload(), []byte(nil)
 		if current.getKind() != Dead {
 			var entry xdr.LedgerEntry
-			requireNoError(t, entry.UnmarshalBinary(current.getPayload()))
+			require.NoError(t, entry.UnmarshalBinary(current.getPayload()))
 			decodedKey, err := entry.LedgerKey()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			ledgerKey, expected = encodeXDR(decodedKey), current.getPayload()
 			if actual := getEntryKey(t, expected); !bytes.Equal(actual, ledgerKey) {
 				t.Fatalf("key: expected %x, actual %x", ledgerKey, actual)
@@ -158,12 +159,12 @@ func (s *scenarioLedger) computeNetChanges(t *testing.T, list *List) []Change {
 	var recorded xdr.LedgerEntryChanges
 	for _, transaction := range s.Transactions {
 		var feeChanges xdr.LedgerEntryChanges
-		requireNoError(t, feeChanges.UnmarshalBinary(transaction.FeeChanges))
+		require.NoError(t, feeChanges.UnmarshalBinary(transaction.FeeChanges))
 		recorded = append(recorded, feeChanges...)
 	}
 	for _, transaction := range s.Transactions {
 		var meta xdr.TransactionMeta
-		requireNoError(t, meta.UnmarshalBinary(transaction.Meta))
+		require.NoError(t, meta.UnmarshalBinary(transaction.Meta))
 		recorded = append(recorded, meta.V1.TxChanges...)
 		for _, operation := range meta.V1.Operations {
 			recorded = append(recorded, operation.Changes...)
@@ -180,7 +181,7 @@ func (s *scenarioLedger) computeNetChanges(t *testing.T, list *List) []Change {
 	var changes []Change
 	for ledgerKey, entry := range finalEntries {
 		_, existed, err := list.Get(nil, []byte(ledgerKey))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		switch {
 		case existed && entry == nil:
 			changes = append(changes, Change{Dead, []byte(ledgerKey)})
@@ -204,19 +205,19 @@ func TestHorizonScenariosReproduceHashes(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			data, err := os.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			list := New(nil)
 			defer list.Close()
 			for line := range bytes.Lines(data) {
 				var ledger scenarioLedger
-				requireNoError(t, json.Unmarshal(line, &ledger))
+				require.NoError(t, json.Unmarshal(line, &ledger))
 				var header xdr.LedgerHeader
-				requireNoError(t, header.UnmarshalBinary(ledger.Header))
+				require.NoError(t, header.UnmarshalBinary(ledger.Header))
 				changes := ledger.computeNetChanges(t, list)
 				if header.LedgerSeq == 1 {
 					changes = []Change{{Init, root}}
 				}
-				requireNoError(t, list.AddBatch(chain.Sequence(header.LedgerSeq), uint32(header.LedgerVersion), changes))
+				require.NoError(t, list.AddBatch(chain.Sequence(header.LedgerSeq), uint32(header.LedgerVersion), changes))
 				if expected := chain.Hash(header.BucketListHash); list.Hash() != expected {
 					t.Fatalf("ledger %d: expected %s, actual %s", header.LedgerSeq, expected, list.Hash())
 				}

@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -28,7 +30,7 @@ func requireEqualScan(t *testing.T, random *rand.Rand, keys [][]byte, whole, sha
 	for offset := int64(0); offset < expectedBytes; {
 		minBytes := 1 + random.Int64N(1<<random.IntN(12))
 		expected, err := whole.SkipRecords(id, offset, minBytes)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual, err := shallow.SkipRecords(id, offset, minBytes); err != nil || actual != expected {
 			t.Fatalf("ledger %d: %d bytes from %d of %+v: expected %d, actual %d, %v", whole.Ledger(), minBytes, offset, id, expected, actual, err)
 		}
@@ -43,7 +45,7 @@ func requireEqualScan(t *testing.T, random *rand.Rand, keys [][]byte, whole, sha
 	}
 	shallow.NewPrefetch(false).AddEvictedKey(keys[random.IntN(len(keys))], whole.Ledger()+1)
 	expected, err := whole.LocateEntries(id, asked)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual, err := shallow.LocateEntries(id, asked); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("ledger %d: entries of %+v: expected %x, actual %x, %v", whole.Ledger(), id, expected, actual, err)
 	}
@@ -52,7 +54,7 @@ func requireEqualScan(t *testing.T, random *rand.Rand, keys [][]byte, whole, sha
 func TestShallowListSumsTheSizesOfAllBuckets(t *testing.T) {
 	h := newDeepHistory(t, 1, 8191, 2, 100)
 	whole, err := Restore(t.Context(), nil, h.last, *h.levels[h.last], h.fetchBucket)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer whole.Close()
 	shallow, _ := h.restoreShallow(t, nil, h.last, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 1 << 20})
 	expected := whole.SumLocalBucketSizes()
@@ -117,23 +119,23 @@ func TestKeyAndLayoutQueriesOfAFileWithAFlippedBitGiveNoWrongAnswer(t *testing.T
 	var answers []any
 	for _, query := range queries {
 		answer, err := query()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		answers = append(answers, answer)
 	}
 	file, err := os.OpenFile(served.file.getPath(), os.O_RDWR, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	intact, err := os.ReadFile(file.Name())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for bit := 0; bit < 8*len(intact); bit += 7 {
 		_, err := file.WriteAt([]byte{intact[bit/8] ^ 1<<(bit%8)}, int64(bit/8))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index, query := range queries {
 			if actual, err := query(); !errors.Is(err, ErrDamaged) && !reflect.DeepEqual(actual, answers[index]) {
 				t.Fatalf("bit %d of byte %d: query %d: expected ErrDamaged or %v, actual %v, %v", bit%8, bit/8, index, answers[index], actual, err)
 			}
 		}
 		_, err = file.WriteAt(bytes.Clone(intact[bit/8:][:1]), int64(bit/8))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }

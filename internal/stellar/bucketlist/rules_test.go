@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -30,9 +31,9 @@ func encodeBucket(t *testing.T, version uint32, changes ...Change) (content []by
 		record := xdr.BucketEntry{Type: xdr.BucketEntryTypeLiveentry, LiveEntry: &xdr.LedgerEntry{}}
 		if change.Kind == Dead {
 			record = xdr.BucketEntry{Type: xdr.BucketEntryTypeDeadentry, DeadEntry: &xdr.LedgerKey{}}
-			requireNoError(t, record.DeadEntry.UnmarshalBinary(change.Data))
+			require.NoError(t, record.DeadEntry.UnmarshalBinary(change.Data))
 		} else {
-			requireNoError(t, record.LiveEntry.UnmarshalBinary(change.Data))
+			require.NoError(t, record.LiveEntry.UnmarshalBinary(change.Data))
 		}
 		content = archive.AppendRecord(content, encodeXDR(record))
 	}
@@ -67,7 +68,7 @@ func TestShadowsBelowProtocol12RaiseTheVersionOfAMerge(t *testing.T) {
 		list := New(nil)
 		for ledger := chain.Sequence(1); ledger <= 16; ledger++ {
 			version := slices.Concat([]uint32{10, 10}, test.shadowVersions[:])[min(ledger/2, 3)]
-			requireNoError(t, list.AddBatch(ledger, version, batches[ledger]))
+			require.NoError(t, list.AddBatch(ledger, version, batches[ledger]))
 		}
 		requireCurrBucket(t, name, list, 2, test.expected)
 		list.Close()
@@ -92,8 +93,8 @@ func TestOnlyLevel10DropsTombstones(t *testing.T) {
 			levels[10].Curr = sha256.Sum256(test.previous)
 		}
 		list, err := Restore(t.Context(), nil, commitLedger-1, levels, server.fetchBucket)
-		requireNoError(t, err)
-		requireNoError(t, list.AddBatch(commitLedger, version, nil))
+		require.NoError(t, err)
+		require.NoError(t, list.AddBatch(commitLedger, version, nil))
 		requireCurrBucket(t, name, list, 9, spilled)
 		requireCurrBucket(t, name, list, 10, test.expected)
 		list.Close()

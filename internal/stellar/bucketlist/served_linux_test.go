@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,9 +22,9 @@ func BenchmarkWriteAnswerFromDisk(b *testing.B) {
 	}
 	served, _ := openServedBucket(b, changes)
 	file, err := os.Open(served.file.getPath())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer file.Close()
-	requireNoError(b, file.Sync())
+	require.NoError(b, file.Sync())
 	random, selectors := rand.New(rand.NewPCG(1, 1)), make([]selector, keyCount)
 	for b.Loop() {
 		b.StopTimer()
@@ -31,10 +32,10 @@ func BenchmarkWriteAnswerFromDisk(b *testing.B) {
 			selectors[index] = tags[random.IntN(recordCount)]
 		}
 		slices.Sort(selectors)
-		requireNoError(b, unix.Madvise(served.file.lookupMapping, unix.MADV_DONTNEED))
-		requireNoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		require.NoError(b, unix.Madvise(served.file.lookupMapping, unix.MADV_DONTNEED))
+		require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 		b.StartTimer()
-		requireNoError(b, served.WriteAnswer(io.Discard, encodeQuery(0, selectors), nil))
+		require.NoError(b, served.WriteAnswer(io.Discard, encodeQuery(0, selectors), nil))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount), "ns/key")
 }

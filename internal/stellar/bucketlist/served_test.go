@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/storage/vfs"
 )
@@ -87,12 +88,12 @@ func TestServedBucketAnswersAsAScanOfItsRecords(t *testing.T) {
 		expectedAnswer = append(expectedAnswer, recordsBySelector[asked]...)
 	}
 	var actual bytes.Buffer
-	requireNoError(t, served.WriteAnswer(&actual, encodeQuery(1<<xdr.LedgerEntryTypeData, selectors), nil))
+	require.NoError(t, served.WriteAnswer(&actual, encodeQuery(1<<xdr.LedgerEntryTypeData, selectors), nil))
 	if !bytes.Equal(actual.Bytes(), expectedAnswer) {
 		t.Errorf("the answer to the selectors differs: expected %d bytes, actual %d", len(expectedAnswer), actual.Len())
 	}
 	found, err := queryKeys(&fakeParts{source: &fakeDeepSource{}, buckets: []*ServedBucket{served}}, keys, false)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, ledgerKey := range keys {
 		if expected := recordsByKey[ledgerKey]; !bytes.Equal(found[index].record, expected.record) || found[index].offset != expected.offset {
 			t.Fatalf("key %x: expected %x, actual %x", ledgerKey, expected, found[index])
@@ -109,13 +110,13 @@ func TestBlockIndexDoesNotDependOnHowTheContentArrives(t *testing.T) {
 	defer sorted.Release()
 	var expected blockIndexBuilder
 	expected.addContent(sorted.data)
-	requireNoError(t, expected.finish())
+	require.NoError(t, expected.finish())
 	for _, pieceBytes := range []int{1, 3, 4, 100, 1001} {
 		var actual blockIndexBuilder
 		for piece := range slices.Chunk(sorted.data, pieceBytes) {
 			actual.addContent(piece)
 		}
-		requireNoError(t, actual.finish())
+		require.NoError(t, actual.finish())
 		if !reflect.DeepEqual(&actual.blockIndex, &expected.blockIndex) || actual.version != expected.version {
 			t.Errorf("the index from pieces of %d bytes differs", pieceBytes)
 		}
@@ -125,12 +126,12 @@ func TestBlockIndexDoesNotDependOnHowTheContentArrives(t *testing.T) {
 func TestServedBucketWithOnlyMetadataAnswersNothing(t *testing.T) {
 	served := loadServedContent(t, appendMetadata(nil, 19))
 	var actual bytes.Buffer
-	requireNoError(t, served.WriteAnswer(&actual, encodeQuery(residentTypes, []selector{0, 6}), nil))
+	require.NoError(t, served.WriteAnswer(&actual, encodeQuery(residentTypes, []selector{0, 6}), nil))
 	parts := &fakeParts{source: &fakeDeepSource{}, buckets: []*ServedBucket{served}}
 	found, err := queryKeys(parts, []string{string(getEntryKey(t, newBalanceEntry(1))), string(getEntryKey(t, newAccountEntry(1, 1)))}, false)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	layout, err := queryLayout(parts, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual.Len()+len(found[0].record)+len(found[1].record) != 0 || layout.version != 19 || len(layout.boundaries) != 1 {
 		t.Errorf("expected no record, actual %x, %x and the layout %+v", actual.Bytes(), found, layout)
 	}
@@ -163,11 +164,11 @@ func TestLookupStartsAllReadsOfABatchBeforeItWaits(t *testing.T) {
 	}
 	served, _ := openServedBucket(t, changes)
 	var expected, actual bytes.Buffer
-	requireNoError(t, served.WriteAnswer(&expected, encodeQuery(0, selectors), nil))
+	require.NoError(t, served.WriteAnswer(&expected, encodeQuery(0, selectors), nil))
 	file := &absentPagesFile{CacheFile: served.file.handle}
 	served.file.handle = file
 	var readCounts []int
-	requireNoError(t, served.WriteAnswer(&actual, encodeQuery(0, selectors), func(read func()) {
+	require.NoError(t, served.WriteAnswer(&actual, encodeQuery(0, selectors), func(read func()) {
 		readCounts = append(readCounts, file.readCount)
 		read()
 	}))

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestWarmFindsTheRecordsThatGetReads(t *testing.T) {
@@ -13,7 +15,7 @@ func TestWarmFindsTheRecordsThatGetReads(t *testing.T) {
 		for number := range count {
 			changes = append(changes, Change{Live, newAccountEntry(number, 1)})
 			parsed, err := parseEntryKey(changes[number].Data)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			lookups = append(lookups, warmLookup{tag: parsed.computeTag(), filterHash: computeFilterHash(parsed.computeTag())})
 		}
 		source := buildTestBucket(t, changes...)
@@ -33,7 +35,7 @@ func TestWarmLeavesMalformedKeysAndDamageToGet(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{})
 	list := fixture.restoreList(t, directory)
 	firstKey := getEntryKey(t, list.levels[0].curr.getRecord(0).getPayload())
-	requireNoError(t, os.Truncate(directory.getBucketPath(fixture.hash), 0))
+	require.NoError(t, os.Truncate(directory.getBucketPath(fixture.hash), 0))
 	list.Warm([][]byte{nil, firstKey[:9], firstKey})
 	if _, _, err := list.Get(nil, firstKey); !isDamageError(err) {
 		t.Errorf("expected damage, actual %v", err)

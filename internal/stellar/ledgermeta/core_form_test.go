@@ -11,6 +11,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/processors/token_transfer"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/sim/recording/recordingtest"
@@ -21,13 +22,11 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 )
 
-var requireNoError = segmenttest.RequireNoError
-
 // requireCoreForm returns the core form of ledger, which must lose nothing and agree with the form of each transaction.
 func requireCoreForm(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) xdr.LedgerCloseMeta {
 	t.Helper()
 	core, err := ledgermeta.ConvertToCoreForm(ledger.Meta)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for name, meta := range map[string][]byte{"core": core, "canonical": ledger.Meta} {
 		if actual, err := ledgermeta.Canonicalize(meta); err != nil || !bytes.Equal(actual.Meta, ledger.Meta) {
 			t.Fatalf("ledger %d: Canonicalize of the %s form does not give the canonical form: %v", ledger.Sequence, name, err)
@@ -38,7 +37,7 @@ func requireCoreForm(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) x
 	}
 	decoded := decodeMeta(t, core)
 	transactions, err := ledgerview.GetTransactions(ledger, networkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range transactions {
 		actual, err := transactions[index].GetCoreMeta()
 		if err != nil || !bytes.Equal(actual, encodeValue(t, decoded.TxApplyProcessing(index))) {
@@ -97,7 +96,7 @@ func TestTokenTransferProcessorReadsTheCoreFormAsTheProducers(t *testing.T) {
 				}
 				for index := range stored.Checked {
 					core, err := ledgermeta.ConvertToCoreForm(stored.Checked[index].Meta)
-					requireNoError(t, err)
+					require.NoError(t, err)
 					if err := compareTokenEvents(recorded.Passphrase, decodeMeta(t, recorded.RecordedMeta[index]), decodeMeta(t, core)); err != nil {
 						t.Errorf("%s, ledger %d: %.500v", recorded.Path, stored.Checked[index].Sequence, err)
 					}
@@ -131,11 +130,11 @@ func editLedger(t testing.TB, file string, edit func(*xdr.LedgerCloseMetaV2)) *c
 	chains := recordingtest.Read(t, "ledger-close-meta/"+file+".xdr.zst").Chains
 	ledgers := chains[len(chains)-1].Ledgers
 	var meta xdr.LedgerCloseMeta
-	requireNoError(t, meta.UnmarshalBinary(ledgers[len(ledgers)-1].Meta))
+	require.NoError(t, meta.UnmarshalBinary(ledgers[len(ledgers)-1].Meta))
 	edit(meta.V2)
 	meta.V2.LedgerHeader.Hash = sha256.Sum256(segmenttest.Encode(t, meta.V2.LedgerHeader.Header))
 	ledger, err := ledgermeta.Canonicalize(segmenttest.Encode(t, meta))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &ledger
 }
 
@@ -173,7 +172,7 @@ func TestConversionsRefuseTruncatedMeta(t *testing.T) {
 	t.Parallel()
 	canonical := editLedger(t, "pubnet-protocol-22", func(*xdr.LedgerCloseMetaV2) {}).Meta
 	core, err := ledgermeta.ConvertToCoreForm(canonical)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for sizeBytes := 1; sizeBytes < len(core)-1000; sizeBytes += 1 + sizeBytes/4 {
 		_, conversionError := ledgermeta.ConvertToCoreForm(canonical[:sizeBytes])
 		_, reversionError := new(ledgermeta.Converter).RevertToCanonicalForm(core[:sizeBytes])

@@ -14,6 +14,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/randxdr"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -22,10 +23,7 @@ import (
 	"ledgersync/internal/testutil"
 )
 
-var (
-	requireNoError = segmenttest.RequireNoError
-	encode         = segmenttest.Encode
-)
+var encode = segmenttest.Encode
 
 // listChanges returns the changes of a decoded ledger in the order of execution.
 func listChanges(meta xdr.LedgerCloseMeta) (changes xdr.LedgerEntryChanges) {
@@ -102,7 +100,7 @@ func checkChanges(t *testing.T, meta xdr.LedgerCloseMeta) {
 	expected := map[string][]byte{}
 	for _, change := range listChanges(meta) {
 		key, err := change.LedgerKey()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if entry, isPresent := change.GetLedgerEntry(); !isPresent || change.Type == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
 			expected[string(encode(t, key))] = nil
 		} else if change.Type != xdr.LedgerEntryChangeTypeLedgerEntryState {
@@ -114,7 +112,7 @@ func checkChanges(t *testing.T, meta xdr.LedgerCloseMeta) {
 		t.Fatalf("final entries differ from those of the decoded meta: expected %d, actual %d, error %v", len(expected), len(actual), err)
 	}
 	visited := map[string]bool{}
-	requireNoError(t, ledgerview.VisitChangedKeys(encode(t, meta), func(key []byte) { visited[string(key)] = true }))
+	require.NoError(t, ledgerview.VisitChangedKeys(encode(t, meta), func(key []byte) { visited[string(key)] = true }))
 	if !slices.Equal(slices.Sorted(maps.Keys(visited)), slices.Sorted(maps.Keys(expected))) {
 		t.Fatalf("expected %d changed keys, actual %d", len(expected), len(visited))
 	}
@@ -130,7 +128,7 @@ func TestChangesOfRandomMetaOfEveryVersion(t *testing.T) {
 		var shape gxdr.LedgerCloseMeta
 		var meta xdr.LedgerCloseMeta
 		generator.Next(&shape, randxdr.LedgerCloseMetaPresets)
-		requireNoError(t, gxdr.Convert(&shape, &meta))
+		require.NoError(t, gxdr.Convert(&shape, &meta))
 		checkChanges(t, meta)
 	}
 }
@@ -140,7 +138,7 @@ func TestFeeChangesPrecedeEveryApplyChange(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 8, MaxTransactions: 300})
 	for _, ledger := range source.Ledgers {
 		var meta xdr.LedgerCloseMeta
-		requireNoError(t, meta.UnmarshalBinary(ledger.Meta))
+		require.NoError(t, meta.UnmarshalBinary(ledger.Meta))
 		for i := range meta.V0.TxProcessing {
 			meta.V0.TxProcessing[i].TxApplyProcessing.V2.TxChangesBefore = nil
 			meta.V0.TxProcessing[i].TxApplyProcessing.V2.Operations[0].Changes = meta.V0.TxProcessing[i].TxApplyProcessing.V2.Operations[0].Changes[2:]
@@ -154,10 +152,10 @@ func checkTransactions(t *testing.T, passphrase string, ledger *chain.Ledger) (t
 	t.Helper()
 	networkID := archive.ComputeNetworkID(passphrase)
 	transactions, err := ledgerview.GetTransactions(ledger, networkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var results xdr.TransactionHistoryResultEntry
 	if ledger.Results != nil {
-		requireNoError(t, results.UnmarshalBinary(ledger.Results))
+		require.NoError(t, results.UnmarshalBinary(ledger.Results))
 	}
 	if len(transactions) != len(results.TxResultSet.Results) {
 		t.Fatalf("ledger %d: expected %d transactions, actual %d", ledger.Sequence, len(results.TxResultSet.Results), len(transactions))
@@ -165,7 +163,7 @@ func checkTransactions(t *testing.T, passphrase string, ledger *chain.Ledger) (t
 	var expectedHashes, actualHashes []chain.Hash
 	for i, pair := range results.TxResultSet.Results {
 		var envelope xdr.TransactionEnvelope
-		requireNoError(t, envelope.UnmarshalBinary(transactions[i].Envelope))
+		require.NoError(t, envelope.UnmarshalBinary(transactions[i].Envelope))
 		hash, err := network.HashTransactionInEnvelope(envelope, passphrase)
 		if err != nil || hash != pair.TransactionHash || transactions[i].Index != i || !bytes.Equal(transactions[i].Result, encode(t, pair.Result)) {
 			t.Fatalf("ledger %d: transaction %d does not match its result; error %v", ledger.Sequence, i, err)
@@ -173,7 +171,7 @@ func checkTransactions(t *testing.T, passphrase string, ledger *chain.Ledger) (t
 		hashes := []chain.Hash{hash}
 		if envelope.IsFeeBump() {
 			innerHash, err := network.HashTransaction(envelope.FeeBump.Tx.InnerTx.V1.Tx, passphrase)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			hashes, feeBumpCount = append(hashes, innerHash), feeBumpCount+1
 		}
 		for _, hash := range hashes {
@@ -183,7 +181,7 @@ func checkTransactions(t *testing.T, passphrase string, ledger *chain.Ledger) (t
 		}
 		expectedHashes = append(expectedHashes, hashes...)
 	}
-	requireNoError(t, ledgerview.VisitResults(ledger.Results, func(transaction ledgerview.Transaction) {
+	require.NoError(t, ledgerview.VisitResults(ledger.Results, func(transaction ledgerview.Transaction) {
 		if actualHashes = append(actualHashes, transaction.Hash); !transaction.InnerHash.IsZero() {
 			actualHashes = append(actualHashes, transaction.InnerHash)
 		}
@@ -212,9 +210,9 @@ func TestTransactionsOfRealArchives(t *testing.T) {
 
 func TestRealLedgerWithMeta(t *testing.T) {
 	content, err := os.ReadFile(filepath.Join(testutil.GetReferenceDirectory(t), "pubnet-ledger-close-meta", "ledger-53312000.xdr"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var meta xdr.LedgerCloseMeta
-	requireNoError(t, meta.UnmarshalBinary(content))
+	require.NoError(t, meta.UnmarshalBinary(content))
 	checkChanges(t, meta)
 	var resultSet xdr.TransactionResultSet
 	for _, processing := range meta.V1.TxProcessing {
@@ -273,7 +271,7 @@ func TestParticipantsOfRandomEnvelopes(t *testing.T) {
 		var shape gxdr.TransactionEnvelope
 		var envelope xdr.TransactionEnvelope
 		generator.Next(&shape, randxdr.LedgerCloseMetaPresets)
-		requireNoError(t, gxdr.Convert(&shape, &envelope))
+		require.NoError(t, gxdr.Convert(&shape, &envelope))
 		var accounts []xdr.AccountId
 		if envelope.IsFeeBump() {
 			accounts = append(accounts, envelope.FeeBumpAccount().ToAccountId())
@@ -290,7 +288,7 @@ func TestParticipantsOfRandomEnvelopes(t *testing.T) {
 			expected = append(expected, *account.Ed25519)
 		}
 		encoded := encode(t, envelope)
-		requireNoError(t, ledgerview.VisitParticipants(encoded, func(account [32]byte) { actual = append(actual, account) }))
+		require.NoError(t, ledgerview.VisitParticipants(encoded, func(account [32]byte) { actual = append(actual, account) }))
 		if !slices.Equal(actual, expected) {
 			t.Fatalf("envelope %x: expected participants %x, actual %x", encoded, expected, actual)
 		}

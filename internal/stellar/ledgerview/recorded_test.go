@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/ledgerview"
@@ -19,11 +20,11 @@ func TestFinalEntriesAreTheStatesOfLaterLedgers(t *testing.T) {
 			state := map[string][]byte{}
 			for _, ledger := range recorded.Ledgers {
 				var meta xdr.LedgerCloseMeta
-				requireNoError(t, meta.UnmarshalBinary(ledger.Meta))
+				require.NoError(t, meta.UnmarshalBinary(ledger.Meta))
 				seen := map[string]bool{}
 				for _, change := range listChanges(meta) {
 					decodedKey, err := change.LedgerKey()
-					requireNoError(t, err)
+					require.NoError(t, err)
 					key := string(encode(t, decodedKey))
 					expected, isKnown := state[key]
 					if isKnown && !seen[key] && change.State != nil && decodedKey.ConfigSetting == nil && !hasSameData(expected, encode(t, change.State)) {
@@ -32,7 +33,7 @@ func TestFinalEntriesAreTheStatesOfLaterLedgers(t *testing.T) {
 					seen[key] = true
 				}
 				entries, err := ledgerview.GetFinalEntries(ledger.Meta, func([]byte) bool { return true })
-				requireNoError(t, err)
+				require.NoError(t, err)
 				maps.Copy(state, entries)
 			}
 		}
@@ -44,10 +45,10 @@ func TestEveryAccountWhoseBalanceChangedIsAffected(t *testing.T) {
 	unnamedCount, unaffectedCount := 0, 0
 	for _, recorded := range file.Chains {
 		transactions, err := ledgerview.GetTransactions(&recorded.Ledgers[0], file.NetworkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, transaction := range transactions {
 			var meta xdr.TransactionMeta
-			requireNoError(t, meta.UnmarshalBinary(transaction.Meta))
+			require.NoError(t, meta.UnmarshalBinary(transaction.Meta))
 			hasChanged := map[[32]byte]bool{}
 			for _, operation := range meta.V4.Operations {
 				deltas := map[string]xdr.Int64{}
@@ -73,7 +74,7 @@ func TestEveryAccountWhoseBalanceChangedIsAffected(t *testing.T) {
 			}
 			for account, isChanged := range hasChanged {
 				isNamed, err := ledgerview.HasParticipant(transaction.Envelope, account)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if actual, err := transaction.AffectsAccount(account); err != nil || actual != (isNamed || isChanged) {
 					t.Fatalf("transaction %s, account %x: expected %t, actual %t, error %v", transaction.Hash, account, isNamed || isChanged, actual, err)
 				}

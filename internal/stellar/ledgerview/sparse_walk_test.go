@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/chain"
@@ -38,7 +39,7 @@ func TestEntriesOfAccountsInRecordedLedgers(t *testing.T) {
 		for _, recorded := range file.Chains {
 			for _, ledger := range recorded.Ledgers {
 				entries, err := ledgerview.GetFinalEntries(ledger.Meta, func([]byte) bool { return true })
-				requireNoError(t, err)
+				require.NoError(t, err)
 				for keys := range slices.Chunk(slices.Sorted(maps.Keys(entries)), 1+len(entries)/maxKeysOfLedger) {
 					if owner, hasOwner := ledgerview.GetOwner([]byte(keys[0])); hasOwner {
 						checkEntriesOfOwner(t, &ledger, owner, entries)
@@ -76,7 +77,7 @@ func TestEntriesOfAccountsSkipOtherTransactionsUnlessAHashRepeats(t *testing.T) 
 		}}
 		ledger := &chain.Ledger{Meta: encode(t, xdr.LedgerCloseMeta{V0: &meta}), Results: encode(t, results)}
 		entries, err := ledgerview.GetFinalEntries(ledger.Meta, ledgerview.IsBalanceKey)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for owner := range byte(transactionCount + 1) {
 			changeCount := checkEntriesOfOwner(t, ledger, [32]byte(bytes.Repeat([]byte{owner + 1}, 32)), entries)
 			if hasSkipped := changeCount < 2*transactionCount; hasSkipped != (signerIndex == unrelatedIndex) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/stellar/ledgermeta"
@@ -27,11 +28,11 @@ func TestAddedEventsEqualThoseOfThePublicLakes(t *testing.T) {
 	for _, recorded := range laketest.ReadChains(t, "ledger-close-meta/pubnet-protocol-*.xdr.zst") {
 		for ledgerIndex, ledger := range recorded.Ledgers {
 			coreMeta, err := ledgermeta.ConvertToCoreForm(ledger.Meta)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			extended, err := movement.AddEvents(coreMeta, network.ID(recorded.Passphrase))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			reverted, err := ledgermeta.Canonicalize(extended)
-			if requireNoError(t, err); !bytes.Equal(ledger.Meta, reverted.Meta) {
+			if require.NoError(t, err); !bytes.Equal(ledger.Meta, reverted.Meta) {
 				t.Errorf("ledger %d: the meta with events has another canonical form", ledger.Sequence)
 			}
 			expected, actual := decodeMeta(t, recorded.RecordedMeta[ledgerIndex]), decodeMeta(t, extended)

@@ -13,6 +13,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/ingest"
 	"github.com/stellar/go-stellar-sdk/processors/token_transfer"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -26,21 +27,19 @@ import (
 	"ledgersync/internal/testutil"
 )
 
-var requireNoError = segmenttest.RequireNoError
-
 func parseLedger(t testing.TB, ledger *chain.Ledger, networkID chain.Hash) (parsed []*movement.Transaction) {
 	transactions, err := ledgerview.GetTransactions(ledger, networkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range transactions {
 		transaction, err := movement.Parse(&transactions[index], networkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		parsed = append(parsed, transaction)
 	}
 	return parsed
 }
 
 func decodeMeta(t testing.TB, encoded []byte) (meta xdr.LedgerCloseMeta) {
-	requireNoError(t, meta.UnmarshalBinary(encoded))
+	require.NoError(t, meta.UnmarshalBinary(encoded))
 	return meta
 }
 
@@ -74,14 +73,14 @@ func TestMovementsEqualThoseOfTheTokenTransferProcessor(t *testing.T) {
 func TestMovementsOfThePublicMix(t *testing.T) {
 	parameters := generatortest.NewPublicParameters(2000, 15)
 	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	file := &recordingtest.File{Passphrase: generator.GetPassphrase(parameters), Chains: make([]recording.Chain, 1)}
 	file.NetworkID = archive.ComputeNetworkID(file.Passphrase)
 	types := map[movement.Type]bool{}
 	for range parameters.Ledgers {
 		closed, err := stream.CloseLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		closed.Snapshot.Release()
 		file.Chains[0].Ledgers, file.Chains[0].RecordedMeta = append(file.Chains[0].Ledgers, closed.Ledger), append(file.Chains[0].RecordedMeta, closed.Meta)
 		for _, transaction := range parseLedger(t, &closed.Ledger, file.NetworkID) {
@@ -106,12 +105,12 @@ func compareWithProcessor(t *testing.T, file *recordingtest.File) {
 				meta = decodeMeta(t, ledger.Meta)
 			}
 			source, err := ingest.NewLedgerTransactionReaderFromLedgerCloseMeta(file.Passphrase, meta)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, transaction := range parseLedger(t, &ledger, file.NetworkID) {
 				decoded, err := source.Read()
-				requireNoError(t, err)
+				require.NoError(t, err)
 				events, err := processor.EventsFromTransaction(decoded)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				var expected, actual []string
 				for _, event := range slices.Concat(events.FeeEvents[:1], events.OperationEvents, events.FeeEvents[1:]) {
 					if event.GetAsset() != nil && (event.GetFee() == nil || event.GetAmount() != "0") {
@@ -146,7 +145,7 @@ func TestEventsEqualThoseOfStellarCore(t *testing.T) {
 							continue
 						}
 						actual, err := transaction.ListEvents(meta.ProtocolVersion())
-						requireNoError(t, err)
+						require.NoError(t, err)
 						requireSameXDR(t, transaction, expected.Events, actual.Transaction)
 						for operationIndex, operation := range expected.Operations {
 							requireSameXDR(t, transaction, operation.Events, actual.Operations[operationIndex])
@@ -185,7 +184,7 @@ func BenchmarkMovements(b *testing.B) {
 		"movement": func(ledger *chain.Ledger) { parseLedger(b, ledger, file.NetworkID) },
 		"token_transfer": func(ledger *chain.Ledger) {
 			_, err := processor.EventsFromLedger(decodeMeta(b, ledger.Meta))
-			requireNoError(b, err)
+			require.NoError(b, err)
 		},
 	} {
 		b.Run(name, func(b *testing.B) {

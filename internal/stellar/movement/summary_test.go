@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -53,7 +54,7 @@ func describeSummary(transaction *movement.Transaction) []any {
 // compareSummaries returns the number of summaries that lack the signatures.
 func compareSummaries(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) (partialCount int) {
 	remaining := parseLedger(t, ledger, networkID)
-	requireNoError(t, movement.NewParser(networkID).VisitSummaries(ledger, nil, func(summary *movement.Transaction) error {
+	require.NoError(t, movement.NewParser(networkID).VisitSummaries(ledger, nil, func(summary *movement.Transaction) error {
 		if expected, actual := describeSummary(remaining[0]), describeSummary(summary); !reflect.DeepEqual(expected, actual) {
 			t.Fatalf("transaction %s: expected %+v, actual %+v", summary.Stored.Hash, expected, actual)
 		}
@@ -82,12 +83,12 @@ func TestSummariesOfRecordedLedgersEqualTheWholeTransactions(t *testing.T) {
 func TestSummariesOfAGeneratedChainEqualTheWholeTransactions(t *testing.T) {
 	parameters := generatortest.NewContractParameters(400, 15)
 	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	var transactionCount, partialCount int
 	for range parameters.Ledgers {
 		closed, err := stream.CloseLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		closed.Snapshot.Release()
 		transactionCount += closed.TransactionCount
 		partialCount += compareSummaries(t, &closed.Ledger, archive.ComputeNetworkID(generator.GetPassphrase(parameters)))

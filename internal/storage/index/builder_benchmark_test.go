@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/archive"
 )
@@ -21,11 +23,11 @@ func BenchmarkBuildRecordedRun(b *testing.B) {
 				builder := NewBuilder(file.NetworkID)
 				for _, recorded := range file.Chains {
 					for i := range recorded.Ledgers {
-						requireNoError(b, builder.AddLedger(&recorded.Ledgers[i]))
+						require.NoError(b, builder.AddLedger(&recorded.Ledgers[i]))
 						transactionCount += archive.CountResults(recorded.Ledgers[i].Results)
 					}
 				}
-				requireNoError(b, builder.Finish(&run))
+				require.NoError(b, builder.Finish(&run))
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transactionCount), "ns/transaction")
 			b.ReportMetric(float64(run.Len())/float64(transactionCount), "B/transaction")

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
@@ -17,19 +19,19 @@ func TestRunOfASegmentHasEveryKeyOfItsLedgers(t *testing.T) {
 	merged, err := index.Open(index.Options{
 		FS: memfs.New(), Directory: "/index", LoadRun: func(index.SegmentID) ([]byte, error) { return reader.BuildIndexRun() },
 	}, []index.SegmentID{reader.Info().Receipt.GetSegmentID()})
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	defer merged.Close()
 
 	expected := map[index.Key][]chain.Sequence{}
 	for _, ledger := range source.Ledgers {
 		addKey := func(key index.Key) { expected[key] = slices.Compact(append(expected[key], ledger.Sequence)) }
 		transactions, err := ledgerview.GetTransactions(&ledger, source.NetworkID)
-		segmenttest.RequireNoError(t, err)
+		require.NoError(t, err)
 		for _, transaction := range transactions {
 			addKey(index.NewTransactionKey(transaction.Hash))
-			segmenttest.RequireNoError(t, ledgerview.VisitParticipants(transaction.Envelope, func(account [32]byte) { addKey(index.NewAccountKey(account)) }))
+			require.NoError(t, ledgerview.VisitParticipants(transaction.Envelope, func(account [32]byte) { addKey(index.NewAccountKey(account)) }))
 		}
-		segmenttest.RequireNoError(t, ledgerview.VisitChangedKeys(ledger.Meta, func(key []byte) { addKey(index.NewEntryKey(key)) }))
+		require.NoError(t, ledgerview.VisitChangedKeys(ledger.Meta, func(key []byte) { addKey(index.NewEntryKey(key)) }))
 		if snapshot := source.Snapshots[ledger.Sequence]; snapshot != nil {
 			for _, bucket := range snapshot.NewBuckets {
 				addKey(index.NewBucketKey(bucket.Hash()))
@@ -41,7 +43,7 @@ func TestRunOfASegmentHasEveryKeyOfItsLedgers(t *testing.T) {
 	for key, ledgers := range expected {
 		var actual []chain.Sequence
 		for ledger, err := range snapshot.Search(key, source.GetRange(), index.Ascending) {
-			segmenttest.RequireNoError(t, err)
+			require.NoError(t, err)
 			actual = append(actual, ledger)
 		}
 		if !slices.Equal(actual, ledgers) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/archive"
@@ -16,14 +17,14 @@ import (
 
 func listEvents(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) (events []xdr.ContractEvent) {
 	header, err := archive.ParseHeader(ledger.Header)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transactions, err := ledgerview.GetTransactions(ledger, networkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, stored := range transactions {
 		transaction, err := movement.Parse(&stored, networkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		listed, err := transaction.ListEvents(header.Version)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		events = append(events, slices.Concat(listed.Operations...)...)
 		for _, fee := range listed.Transaction {
 			events = append(events, fee.Event)
@@ -35,11 +36,11 @@ func listEvents(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) (event
 // buildLedgerKeys returns a function that reports whether a search for a key finds ledger.
 func buildLedgerKeys(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) func(Key) bool {
 	builder, keys := NewBuilder(networkID), map[Key]Flags{}
-	requireNoError(t, builder.AddLedger(ledger))
+	require.NoError(t, builder.AddLedger(ledger))
 	for _, entry := range builder.entries {
 		keys[entry.Key] |= entry.Flags
 	}
-	requireNoError(t, builder.Finish(io.Discard))
+	require.NoError(t, builder.Finish(io.Discard))
 	return func(key Key) bool {
 		flags, isPresent := keys[key.getStored(KeyRulesVersion)]
 		return isPresent && flags&key.getFlags() == key.getFlags()

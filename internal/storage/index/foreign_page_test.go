@@ -6,6 +6,8 @@ import (
 	"io"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
 )
@@ -17,11 +19,11 @@ func mergeHashes(t *testing.T, firstNumber, count int) (content []byte, entries 
 	}
 	input := encodeRun(entries)
 	reader, _, err := openRun(bytes.NewReader(input), int64(len(input)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var file bytes.Buffer
 	job := newMerge([]*run{newRun(reader, nil)})
 	job.hasRemoved = []bool{false}
-	requireNoError(t, job.writeRun(t.Context(), &file))
+	require.NoError(t, job.writeRun(t.Context(), &file))
 	return file.Bytes(), entries
 }
 
@@ -31,7 +33,7 @@ func TestPageOfAnotherFileNeverHidesAKey(t *testing.T) {
 	for offset := 0; offset < len(content); offset += pageBytes {
 		damaged := bytes.Clone(content)
 		reader, _, err := openRun(bytes.NewReader(damaged), int64(len(damaged)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		copy(damaged[offset:], other[offset:min(offset+pageBytes, len(other))])
 		var buffer []byte
 		for index := 0; index < len(entries); index += 7 {
@@ -50,8 +52,8 @@ func TestScrubDetectsAnotherIntactFile(t *testing.T) {
 	x, segments, _ := openIndexWithOneFile(t, fileSystem)
 	defer x.Close()
 	other, _ := mergeHashes(t, 0, 6000)
-	requireNoError(t, fileSystem.Remove(x.runs[0].path+paritySuffix))
-	requireNoError(t, vfs.WriteFile(fileSystem, x.runs[0].path, other))
+	require.NoError(t, fileSystem.Remove(x.runs[0].path+paritySuffix))
+	require.NoError(t, vfs.WriteFile(fileSystem, x.runs[0].path, other))
 	if err := x.Scrub(t.Context(), io.Discard); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("expected ErrCorrupt, actual %v", err)
 	}
@@ -67,8 +69,8 @@ func TestFileWithoutSaltIsRewrittenWithoutReadingASegment(t *testing.T) {
 	for isValid := scan.seekFirst(); isValid; isValid = scan.moveNext() {
 		writer.addEntry(scan.getEntry())
 	}
-	requireNoError(t, errors.Join(writer.finish(segments), x.Close(), fileSystem.Remove(path+paritySuffix)))
-	requireNoError(t, vfs.WriteFile(fileSystem, path, unsalted.Bytes()))
+	require.NoError(t, errors.Join(writer.finish(segments), x.Close(), fileSystem.Remove(path+paritySuffix)))
+	require.NoError(t, vfs.WriteFile(fileSystem, path, unsalted.Bytes()))
 	upgraded := openTestIndex(t, fileSystem, segments)
 	defer upgraded.Close()
 	upgraded.waitUntilIdle()

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"ledgersync/internal/stellar/chain"
@@ -34,15 +35,9 @@ var allLedgers = chain.Range{First: 1, Last: math.MaxUint32}
 
 // failer is the part of testing.T that rapid.T also has.
 type failer interface {
+	require.TestingT
 	Helper()
 	Fatalf(format string, arguments ...any)
-}
-
-func requireNoError(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("%v", err)
-	}
 }
 
 func getTestHash(number int) chain.Hash { return sha256.Sum256(fmt.Append(nil, number)) }
@@ -111,7 +106,7 @@ func openTestIndex(t failer, fileSystem vfs.FS, segments []SegmentID) *testIndex
 		},
 		ReportDamage: func(error) { x.damageCount.Add(1) },
 	}, segments)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return x
 }
 
@@ -180,7 +175,7 @@ func checkSnapshot(t failer, snapshot *Snapshot, segments []SegmentID, within ch
 		keySets = append(keySets, NewTrustLineSet(getTestHash(account)))
 	}
 	actualNewest, err := snapshot.SearchNewest(keySets, within.Last)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !maps.Equal(actualNewest, newest) {
 		t.Fatalf("trust lines as of %d: expected %v, actual %v", within.Last, newest, actualNewest)
 	}
@@ -196,7 +191,7 @@ func checkIndex(t failer, x *testIndex, segments []SegmentID) {
 func addSegments(t failer, x *testIndex, segments []SegmentID) {
 	t.Helper()
 	for _, id := range segments {
-		requireNoError(t, x.Add(id, buildTestRun(id)))
+		require.NoError(t, x.Add(id, buildTestRun(id)))
 		x.waitUntilIdle()
 	}
 }
@@ -209,13 +204,13 @@ func TestIndexAgreesWithAScan(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		fileSystem := memfs.New()
 		x := openTestIndex(r, fileSystem, nil)
-		defer func() { requireNoError(r, x.Close()) }()
+		defer func() { require.NoError(r, x.Close()) }()
 		var segments []SegmentID
 		r.Repeat(map[string]func(*rapid.T){
 			"add": func(r *rapid.T) {
 				for range rapid.IntRange(1, 25).Draw(r, "count") {
 					id := SegmentID{Range: drawRange(r, 3)}
-					requireNoError(r, x.Add(id, buildTestRun(id)))
+					require.NoError(r, x.Add(id, buildTestRun(id)))
 					if !slices.Contains(segments, id) {
 						segments = append(segments, id)
 					}
@@ -231,7 +226,7 @@ func TestIndexAgreesWithAScan(t *testing.T) {
 				})
 			},
 			"restart": func(r *rapid.T) {
-				requireNoError(r, x.Close())
+				require.NoError(r, x.Close())
 				x = openTestIndex(r, fileSystem, segments)
 			},
 			"search": func(r *rapid.T) {
@@ -270,7 +265,7 @@ func TestRunCountStaysSmallAndRestartDoesNotRebuild(t *testing.T) {
 	if len(x.runs) >= flushRunCount+mergeFanIn {
 		t.Errorf("%d segments left %d runs", len(segments), len(x.runs))
 	}
-	requireNoError(t, x.Close())
+	require.NoError(t, x.Close())
 	if count := fileSystem.GetOpenFileCount(); count != 0 {
 		t.Errorf("%d files are open after Close", count)
 	}
@@ -303,7 +298,7 @@ func TestSegmentWithOtherContentIsReloaded(t *testing.T) {
 	fileSystem, segments := memfs.New(), listTestSegments(flushRunCount)
 	x := openTestIndex(t, fileSystem, nil)
 	addSegments(t, x, segments)
-	requireNoError(t, x.Close())
+	require.NoError(t, x.Close())
 	segments[3].Digest++
 	x = openTestIndex(t, fileSystem, segments)
 	defer x.Close()
@@ -335,25 +330,25 @@ func TestDamagedFileIsRebuilt(t *testing.T) {
 			addSegments(t, x, segments)
 			path := x.runs[0].path
 			content, err := vfs.ReadFile(fileSystem, path)
-			requireNoError(t, err)
-			requireNoError(t, fileSystem.Remove(path))
+			require.NoError(t, err)
+			require.NoError(t, fileSystem.Remove(path))
 			if !hasParity {
-				requireNoError(t, fileSystem.Remove(path+paritySuffix))
+				require.NoError(t, fileSystem.Remove(path+paritySuffix))
 			}
 			if damage != nil {
-				requireNoError(t, vfs.WriteFile(fileSystem, path, damage(content)))
+				require.NoError(t, vfs.WriteFile(fileSystem, path, damage(content)))
 			}
 			if isRestarted {
-				requireNoError(t, x.Close())
+				require.NoError(t, x.Close())
 				x = openTestIndex(t, fileSystem, segments)
 			}
 			if err := x.Scrub(t.Context(), io.Discard); err == nil && x.loadCount.Load()+x.damageCount.Load() == 0 {
 				t.Errorf("%s, isRestarted=%t, hasParity=%t: damage was not detected", name, isRestarted, hasParity)
 			}
 			x.waitUntilIdle()
-			requireNoError(t, x.Scrub(t.Context(), io.Discard))
+			require.NoError(t, x.Scrub(t.Context(), io.Discard))
 			checkIndex(t, x, segments)
-			requireNoError(t, x.Close())
+			require.NoError(t, x.Close())
 		}
 	}
 }
@@ -363,11 +358,11 @@ func TestDamageWithoutParityFailsASearchOrMergeAndStartsTheRebuild(t *testing.T)
 		fileSystem, segments := memfs.New(), listTestSegments(flushRunCount*mergeFanIn)
 		x := openTestIndex(t, fileSystem, nil)
 		addSegments(t, x, segments[:flushRunCount])
-		requireNoError(t, fileSystem.Remove(x.runs[0].path+paritySuffix))
+		require.NoError(t, fileSystem.Remove(x.runs[0].path+paritySuffix))
 		file, err := fileSystem.OpenReadWrite(x.runs[0].path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = file.WriteAt([]byte("damage"), 20)
-		requireNoError(t, errors.Join(err, file.Close()))
+		require.NoError(t, errors.Join(err, file.Close()))
 		if !isFoundByMerge {
 			snapshot := x.Acquire()
 			if found, err := collectSearch(snapshot, listTestKeys(1)[0], allLedgers, Ascending); !errors.Is(err, ErrCorrupt) {
@@ -380,7 +375,7 @@ func TestDamageWithoutParityFailsASearchOrMergeAndStartsTheRebuild(t *testing.T)
 		if count := x.damageCount.Load(); count != 1 {
 			t.Errorf("isFoundByMerge=%t: expected 1 report of damage, actual %d", isFoundByMerge, count)
 		}
-		requireNoError(t, x.Close())
+		require.NoError(t, x.Close())
 	}
 }
 
@@ -392,10 +387,10 @@ func TestUnloadableSegmentStaysOutsideTheCoverage(t *testing.T) {
 		}
 		return buildTestRun(id), nil
 	}}, segments)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer x.Close()
 	checkIndex(t, &testIndex{Index: x}, []SegmentID{segments[0], segments[2]})
-	requireNoError(t, x.Add(segments[1], buildTestRun(segments[1])))
+	require.NoError(t, x.Add(segments[1], buildTestRun(segments[1])))
 	checkIndex(t, &testIndex{Index: x}, segments)
 }
 
@@ -404,24 +399,24 @@ func TestPowerLossAtEveryWriteOfAMerge(t *testing.T) {
 	base := memfs.New()
 	x := openTestIndex(t, base, nil)
 	addSegments(t, x, segments[:len(segments)-1])
-	requireNoError(t, x.Close())
+	require.NoError(t, x.Close())
 	names, err := base.List(testDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for writeCount, hasLostPower := 0, true; hasLostPower; writeCount++ {
 		fileSystem := memfs.New()
-		requireNoError(t, fileSystem.MkdirAll(testDirectory))
+		require.NoError(t, fileSystem.MkdirAll(testDirectory))
 		for _, name := range names {
 			content, err := vfs.ReadFile(base, filepath.Join(testDirectory, name))
-			requireNoError(t, errors.Join(err, vfs.WriteFile(fileSystem, filepath.Join(testDirectory, name), content)))
+			require.NoError(t, errors.Join(err, vfs.WriteFile(fileSystem, filepath.Join(testDirectory, name), content)))
 		}
 		x = openTestIndex(t, fileSystem, segments[:len(segments)-1])
 		fileSystem.CutPowerAfter(writeCount)
 		last := segments[len(segments)-1]
-		requireNoError(t, x.Add(last, buildTestRun(last)))
+		require.NoError(t, x.Add(last, buildTestRun(last)))
 		for !fileSystem.HasLostPower() && !x.hasOneRun() {
 			time.Sleep(time.Millisecond)
 		}
-		requireNoError(t, x.Close())
+		require.NoError(t, x.Close())
 		hasLostPower = fileSystem.HasLostPower()
 
 		x = openTestIndex(t, fileSystem.Reboot(rand.New(rand.NewPCG(uint64(writeCount), 0))), segments)
@@ -429,7 +424,7 @@ func TestPowerLossAtEveryWriteOfAMerge(t *testing.T) {
 		if x.loadCount.Load() > flushRunCount || x.damageCount.Load() > 0 {
 			t.Errorf("power loss after %d writes: %d runs loaded, %d damaged", writeCount, x.loadCount.Load(), x.damageCount.Load())
 		}
-		requireNoError(t, x.Close())
+		require.NoError(t, x.Close())
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -23,15 +25,15 @@ func openIndexWithOneFile(t *testing.T, fileSystem vfs.FS) (x *testIndex, segmen
 	x = openTestIndex(t, fileSystem, nil)
 	addSegments(t, x, segments)
 	content, err := vfs.ReadFile(fileSystem, x.runs[0].path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return x, segments, content
 }
 
 func overwriteBytes(t *testing.T, fileSystem vfs.FS, path string, offset, sizeBytes int) {
 	file, err := fileSystem.OpenReadWrite(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt(bytes.Repeat([]byte{0x5a}, sizeBytes), int64(offset))
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func requireContent(t *testing.T, fileSystem vfs.FS, path string, expected []byte) {
@@ -53,7 +55,7 @@ func TestEveryBadPageIsRepairedWithoutReadingASegment(t *testing.T) {
 		requireContent(t, fileSystem, path, content)
 	}
 	// A restart reads the last page, and the searches the others.
-	requireNoError(t, x.Close())
+	require.NoError(t, x.Close())
 	overwriteBytes(t, fileSystem, path, len(content)-100, 100)
 	restarted := openTestIndex(t, fileSystem, segments)
 	defer restarted.Close()
@@ -99,19 +101,19 @@ func TestParityRestoresAMebibyteAnywhere(t *testing.T) {
 	const path = "/run"
 	fileSystem, content := memfs.New(), make([]byte, (2*pagesPerStripe+700)*pageBytes+123)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	requireNoError(t, vfs.WriteFile(fileSystem, path, content))
+	require.NoError(t, vfs.WriteFile(fileSystem, path, content))
 	file, err := fileSystem.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reader := &runReader{source: file, sizeBytes: int64(len(content)), parity: &parityFile{fs: fileSystem, runPath: path, reportRepair: func(error) {}}}
 	var parity bytes.Buffer
-	requireNoError(t, writeParity(&parity, func(output io.Writer) error { return reader.copyContent(t.Context(), output) }))
+	require.NoError(t, writeParity(&parity, func(output io.Writer) error { return reader.copyContent(t.Context(), output) }))
 	if int64(parity.Len()) != computeParityBytes(reader.sizeBytes) || parity.Len() > len(content)/20 {
 		t.Fatalf("parity has %d bytes for %d, expected %d", parity.Len(), len(content), computeParityBytes(reader.sizeBytes))
 	}
-	requireNoError(t, errors.Join(vfs.WriteFile(fileSystem, path+paritySuffix, parity.Bytes()), reader.verifyParity(t.Context(), io.Discard)))
+	require.NoError(t, errors.Join(vfs.WriteFile(fileSystem, path+paritySuffix, parity.Bytes()), reader.verifyParity(t.Context(), io.Discard)))
 	for offset, sizeBytes := range map[int]int{77 * pageBytes: 1 << 20, (pagesPerStripe - 9) * pageBytes: 1 << 20, len(content) - 1_000_000: 1_000_000} {
 		overwriteBytes(t, fileSystem, path, offset, sizeBytes)
-		requireNoError(t, reader.restoreBytes(make([]byte, sizeBytes), int64(offset), ErrCorrupt))
+		require.NoError(t, reader.restoreBytes(make([]byte, sizeBytes), int64(offset), ErrCorrupt))
 		requireContent(t, fileSystem, path, content)
 	}
 }
@@ -152,7 +154,7 @@ func TestMissingOrDamagedParityIsWrittenAgain(t *testing.T) {
 	x, segments, _ := openIndexWithOneFile(t, fileSystem)
 	path := x.runs[0].path + paritySuffix
 	expected, err := vfs.ReadFile(fileSystem, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	overwriteBytes(t, fileSystem, path, len(expected)/2, 4)
 	if err := x.Scrub(t.Context(), io.Discard); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("expected ErrCorrupt, actual %v", err)
@@ -160,7 +162,7 @@ func TestMissingOrDamagedParityIsWrittenAgain(t *testing.T) {
 	requireContent(t, fileSystem, path, expected)
 
 	// The directory of a release without parity, with the parity file of a deleted run.
-	requireNoError(t, errors.Join(x.Close(), fileSystem.Rename(path, testDirectory+"/00000000000000ff.run"+paritySuffix)))
+	require.NoError(t, errors.Join(x.Close(), fileSystem.Rename(path, testDirectory+"/00000000000000ff.run"+paritySuffix)))
 	x = openTestIndex(t, fileSystem, segments)
 	defer x.Close()
 	testutil.WaitUntil(t, "the run has parity", func() bool {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -18,11 +20,11 @@ import (
 // setRulesVersion rewrites the trailer of the run at path.
 func setRulesVersion(t *testing.T, fileSystem vfs.FS, path string, version uint32) {
 	content, err := vfs.ReadFile(fileSystem, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	offset := len(content) - trailerBytes
 	byteOrder.PutUint32(content[offset+4:], version)
 	byteOrder.PutUint32(content[len(content)-checksumBytes:], computeChecksum(content[offset:len(content)-checksumBytes], int64(offset), 0))
-	requireNoError(t, vfs.WriteFile(fileSystem, path, content))
+	require.NoError(t, vfs.WriteFile(fileSystem, path, content))
 }
 
 func TestOutdatedRunServesTheKeysOfItsRulesUntilItIsRebuilt(t *testing.T) {
@@ -35,7 +37,7 @@ func TestOutdatedRunServesTheKeysOfItsRulesUntilItIsRebuilt(t *testing.T) {
 func checkOutdatedRun(t *testing.T, version uint32, part int) {
 	fileSystem, segments, path := memfs.New(), listTestSegments(flushRunCount*mergeFanIn), testDirectory+"/0000000000000001.run"
 	content, err := os.ReadFile("testdata/rules-2.run")
-	requireNoError(t, errors.Join(err, fileSystem.MkdirAll(testDirectory), vfs.WriteFile(fileSystem, path, content)))
+	require.NoError(t, errors.Join(err, fileSystem.MkdirAll(testDirectory), vfs.WriteFile(fileSystem, path, content)))
 	setRulesVersion(t, fileSystem, path, version)
 
 	isLoadAllowed := make(chan struct{})
@@ -47,7 +49,7 @@ func checkOutdatedRun(t *testing.T, version uint32, part int) {
 		},
 		ReportDamage: func(err error) { t.Errorf("an outdated run was reported as damage: %v", err) },
 	}, segments)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer opened.Close()
 	snapshot := opened.Acquire()
 	keys := append(listTestKeys(7), NewParticipantKey(getTestHash(0), RolePayment, true))
@@ -58,7 +60,7 @@ func checkOutdatedRun(t *testing.T, version uint32, part int) {
 			t.Errorf("rules %d, key %d: expected an answer: %t; actual hits %v, coverage %t, error %v", version, i, expected, hits, isCovered, err)
 		}
 	}
-	requireNoError(t, opened.Scrub(t.Context(), io.Discard))
+	require.NoError(t, opened.Scrub(t.Context(), io.Discard))
 	outdated := snapshot.GetCoverage()[part].Ranges
 	if len(listCurrentRanges(snapshot)) != 0 || len(outdated) != 1 || opened.CountPendingSegments() != len(segments) {
 		t.Errorf("rules %d: expected only outdated coverage, actual outdated ranges %v", version, outdated)
@@ -68,7 +70,7 @@ func checkOutdatedRun(t *testing.T, version uint32, part int) {
 	close(isLoadAllowed)
 	opened.waitUntilIdle()
 	checkIndex(t, &testIndex{Index: opened}, segments)
-	requireNoError(t, opened.Close())
+	require.NoError(t, opened.Close())
 	if _, err := fileSystem.Open(path); err == nil {
 		t.Errorf("%s remains after its replacement", path)
 	}
@@ -93,9 +95,9 @@ func TestFailedReadKeepsTheFileUntilItIsReplaced(t *testing.T) {
 	}
 	failReads()
 	failReads()
-	requireNoError(t, openTestIndex(t, fileSystem, segments[:1]).Close())
+	require.NoError(t, openTestIndex(t, fileSystem, segments[:1]).Close())
 	fileSystem.SetFault(nil)
-	requireNoError(t, x.Scrub(t.Context(), io.Discard))
+	require.NoError(t, x.Scrub(t.Context(), io.Discard))
 	checkIndex(t, x, segments)
 	if x.loadCount.Load() != 0 || x.damageCount.Load() != 0 {
 		t.Fatalf("a failed read caused %d loads and %d reports of damage", x.loadCount.Load(), x.damageCount.Load())
@@ -105,7 +107,7 @@ func TestFailedReadKeepsTheFileUntilItIsReplaced(t *testing.T) {
 	failReads()
 	x.waitUntilIdle()
 	checkIndex(t, x, segments)
-	requireNoError(t, x.Close())
+	require.NoError(t, x.Close())
 }
 
 func TestSegmentAtTheTipChangesOnlyTheRecentCoverage(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
 )
@@ -45,7 +47,7 @@ func TestMergeThatCannotWriteBacksOffAndReportsItsCause(t *testing.T) {
 				fileSystem.SetCapacity(100)
 			}
 			for _, id := range segments {
-				requireNoError(t, x.Add(id, buildTestRun(id)))
+				require.NoError(t, x.Add(id, buildTestRun(id)))
 			}
 			time.Sleep(10 * time.Minute)
 			stall.Store(nil)
@@ -71,7 +73,7 @@ func TestLoadOfAnUnreadableSegmentBacksOff(t *testing.T) {
 			loadCount.Add(1)
 			return nil, syscall.EIO
 		}}, listTestSegments(1))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer x.Close()
 		if time.Sleep(10 * time.Minute); loadCount.Load() < 10 || loadCount.Load() > 16 {
 			t.Errorf("expected 10 to 16 loads in 10 minutes, actual %d", loadCount.Load())

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 )
@@ -30,7 +32,7 @@ func newSingleRunSnapshot(t *testing.T, entries []Entry) (*Snapshot, *countingRe
 	encoded := encodeRun(entries)
 	source := &countingReader{ReaderAt: bytes.NewReader(encoded)}
 	reader, _, err := openRun(source, int64(len(encoded)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(reader.partitions) < 3 {
 		t.Fatalf("expected at least 3 partitions, actual %d", len(reader.partitions))
 	}
@@ -71,7 +73,7 @@ func TestBusyKeySpansPartitions(t *testing.T) {
 	}
 	snapshot, source := newSingleRunSnapshot(t, entries)
 	actual, err := snapshot.SearchNewest([]KeySet{NewTrustLineSet(getTestHash(1))}, 60_000)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected := (map[Key]chain.Sequence{busy: 60_000, entries[0].Key: entries[0].Ledger}); !maps.Equal(actual, expected) {
 		t.Errorf("trust lines: expected %v, actual %v", expected, actual)
 	}
@@ -91,7 +93,7 @@ func TestBusyKeySpansPartitions(t *testing.T) {
 func FuzzRun(f *testing.F) {
 	original := buildTestRun(SegmentID{Range: chain.Range{First: 1, Last: 9}})
 	reader, _, err := openRun(bytes.NewReader(original), int64(len(original)))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	only := reader.partitions[0]
 	boundaries := []int64{0, only.fenceOffset, only.getFilterOffset(), only.getFilterOffset() + filterLineBytes, reader.sizeBytes - trailerBytes, reader.sizeBytes}
 	for offset := 0; offset < len(original); offset += 4 {
@@ -149,13 +151,13 @@ func BenchmarkIndex(b *testing.B) {
 			b.Run("add", func(b *testing.B) {
 				for b.Loop() {
 					if x != nil {
-						requireNoError(b, x.Close())
+						require.NoError(b, x.Close())
 					}
 					var err error
 					x, err = Open(Options{FS: vfs.OS{}, Directory: b.TempDir()}, nil)
-					requireNoError(b, err)
+					require.NoError(b, err)
 					for _, i := range random.Perm(segmentCount) {
-						requireNoError(b, x.Add(SegmentID{Range: chain.Range{First: chain.Sequence(1 + 256*i), Last: chain.Sequence(256 + 256*i)}}, runs[i]))
+						require.NoError(b, x.Add(SegmentID{Range: chain.Range{First: chain.Sequence(1 + 256*i), Last: chain.Sequence(256 + 256*i)}}, runs[i]))
 						x.waitUntilIdle() // A backlog would give wider merges and fewer runs.
 					}
 				}
@@ -185,7 +187,7 @@ func BenchmarkIndex(b *testing.B) {
 				for b.Loop() {
 					within := chain.Range{First: 1, Last: chain.Sequence(1 + random.IntN(256*segmentCount))}
 					for _, err := range snapshot.Search(getKey(kindEntry, accounts.Uint64()), within, Descending) {
-						requireNoError(b, err)
+						require.NoError(b, err)
 						break
 					}
 				}
@@ -209,7 +211,7 @@ func TestRunHasTheBytesOfItsRulesVersion(t *testing.T) {
 	for _, part := range rand.New(rand.NewPCG(1, 1)).Perm(20) { // The parts overlap.
 		encoded := buildTestRun(SegmentID{Range: chain.Range{First: chain.Sequence(1 + 1600*part), Last: chain.Sequence(min(1700+1600*part, 32_000))}})
 		reader, _, err := openRun(bytes.NewReader(encoded), int64(len(encoded)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		job.inputs, job.hasRemoved = append(job.inputs, newRun(reader, nil)), append(job.hasRemoved, false)
 	}
 	var merged bytes.Buffer

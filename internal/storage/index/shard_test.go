@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -14,7 +16,7 @@ import (
 
 func openTestShard(t *testing.T, fileSystem vfs.FS, slice Slice) *Shard {
 	shard, err := OpenShard(Options{FS: fileSystem, Directory: "/shard", Logger: slog.New(slog.DiscardHandler)}, slice, "node")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = shard.Close() })
 	return shard
 }
@@ -30,14 +32,14 @@ func newPageSource(t *testing.T, runs map[chain.Range][]Entry) func(*PageRequest
 	var snapshots []*Snapshot
 	for ledgers, entries := range runs {
 		x := openTestIndex(t, memfs.New(), nil)
-		requireNoError(t, x.Add(SegmentID{Range: ledgers}, encodeRun(entries)))
+		require.NoError(t, x.Add(SegmentID{Range: ledgers}, encodeRun(entries)))
 		snapshots = append(snapshots, x.Acquire())
-		requireNoError(t, x.Close())
+		require.NoError(t, x.Close())
 	}
 	return func(request *PageRequest) (pages []*EntryPage, _ error) {
 		for _, snapshot := range snapshots {
 			page, err := snapshot.ReadPage(request)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			pages = append(pages, page)
 		}
 		return pages, nil
@@ -65,8 +67,8 @@ func TestShardsTogetherHaveEveryEntryOnce(t *testing.T) {
 	fetchPages := newPageSource(t, runs)
 	for i := range sliceCount {
 		shard := openTestShard(t, memfs.New(), Slice{Index: i, Count: sliceCount})
-		requireNoError(t, shard.AddLedgers(chain.Range{First: 1, Last: 69_000}, fetchPages))
-		requireNoError(t, shard.AddLedgers(chain.Range{First: 69_001, Last: lastLedger}, fetchPages))
+		require.NoError(t, shard.AddLedgers(chain.Range{First: 1, Last: 69_000}, fetchPages))
+		require.NoError(t, shard.AddLedgers(chain.Range{First: 69_001, Last: lastLedger}, fetchPages))
 		readers := []*runReader{shard.runs[0].runReader, shard.runs[1].runReader}
 		_, err := visitEntries(readers, &Entry{}, &endEntry, func(entry *Entry, _ int) bool {
 			if slice := FindSlice(entry.Key, sliceCount); slice != shard.Slice {
@@ -75,7 +77,7 @@ func TestShardsTogetherHaveEveryEntryOnce(t *testing.T) {
 			actual = append(actual, *entry)
 			return true
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if slices.SortFunc(actual, compareEntries); !slices.Equal(actual, expected) {
 		t.Errorf("expected %d entries, actual %d", len(expected), len(actual))
@@ -94,7 +96,7 @@ func TestShardKeepsOnlyWholeFilesOfItsSlice(t *testing.T) {
 		}
 	}
 	for first := chain.Sequence(1); first < 200; first += 10 { // more than a merge takes
-		requireNoError(t, shard.AddLedgers(chain.Range{First: first, Last: first + 9}, fetchPages))
+		require.NoError(t, shard.AddLedgers(chain.Range{First: first, Last: first + 9}, fetchPages))
 		shard.waitUntilIdle()
 	}
 	cause := errors.New("injected failure")
@@ -102,21 +104,21 @@ func TestShardKeepsOnlyWholeFilesOfItsSlice(t *testing.T) {
 	if err := shard.AddLedgers(chain.Range{First: 201, Last: 300}, failFetch); !errors.Is(err, cause) {
 		t.Fatalf("expected the injected failure, actual %v", err)
 	}
-	requireNoError(t, shard.Close())
+	require.NoError(t, shard.Close())
 	shard = openTestShard(t, fileSystem, slice)
 	requireLast("after a restart", 200)
 
 	merged := slices.IndexFunc(shard.runs, func(current *run) bool { return len(current.segments) > 1 })
-	requireNoError(t, fileSystem.Remove(shard.runs[merged].path+paritySuffix))
+	require.NoError(t, fileSystem.Remove(shard.runs[merged].path+paritySuffix))
 	overwriteBytes(t, fileSystem, shard.runs[merged].path, 0, 4)
 	if err := shard.Scrub(t.Context(), io.Discard); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("expected ErrCorrupt, actual %v", err)
 	}
 	requireLast("after damage", 0)
-	requireNoError(t, shard.AddLedgers(chain.Range{First: 1, Last: 300}, fetchPages))
+	require.NoError(t, shard.AddLedgers(chain.Range{First: 1, Last: 300}, fetchPages))
 	requireLast("after another copy", 300)
 
-	requireNoError(t, shard.Close())
+	require.NoError(t, shard.Close())
 	shard = openTestShard(t, fileSystem, Slice{Index: 1, Count: 3})
 	requireLast("with another slice", 0)
 	if names, err := fileSystem.List("/shard"); err != nil || len(names) > 0 {
@@ -128,9 +130,9 @@ func TestShardKeepsOnlyWholeFilesOfItsSlice(t *testing.T) {
 func TestShardOfAnotherNodeIsDeleted(t *testing.T) {
 	fileSystem, slice, ledgers := memfs.New(), Slice{Index: 1, Count: 2}, chain.Range{First: 1, Last: 63}
 	shard := openTestShard(t, fileSystem, slice)
-	requireNoError(t, errors.Join(shard.AddLedgers(ledgers, newPageSource(t, map[chain.Range][]Entry{ledgers: nil})), shard.Close()))
+	require.NoError(t, errors.Join(shard.AddLedgers(ledgers, newPageSource(t, map[chain.Range][]Entry{ledgers: nil})), shard.Close()))
 	other, err := OpenShard(Options{FS: fileSystem, Directory: "/shard"}, slice, "other node")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer other.Close()
 	if names, err := fileSystem.List("/shard"); other.getLastContiguous() != 0 || len(names) > 0 || err != nil {
 		t.Fatalf("expected an empty shard, actual ledgers up to %d in %v, error %v", other.getLastContiguous(), names, err)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/recording/recordingtest"
@@ -19,8 +20,6 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 )
 
-var requireNoError = segmenttest.RequireNoError
-
 // generateLedgers returns ledgers 64 to 127 of a chain with the public network's operations.
 func generateLedgers(t testing.TB, transactionsPerLedger float64) (chain.Hash, []chain.Ledger) {
 	generated := generatortest.GenerateFrom(t, generatortest.NewPublicParameters(127, transactionsPerLedger))
@@ -30,14 +29,14 @@ func generateLedgers(t testing.TB, transactionsPerLedger float64) (chain.Hash, [
 func encodeBlock(t testing.TB, networkID chain.Hash, ledgers []chain.Ledger) []byte {
 	t.Helper()
 	content, err := ledgercodec.AppendBlock(nil, networkID, ledgers, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
 func openBlock(t testing.TB, content []byte, loader ledgercodec.Loader) *ledgercodec.Block {
 	t.Helper()
 	block, err := ledgercodec.OpenBlock(content, loader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return block
 }
 
@@ -66,14 +65,14 @@ func readExcerpt(t testing.TB, content []byte, sequence chain.Sequence, selectio
 	block := openBlock(t, loader.content, loader)
 	defer block.Release()
 	excerpt, err := block.ReadExcerpt(sequence, selection)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return excerpt
 }
 
 // listAccounts returns the accounts that transaction names, the owners of the entries that it changes, and the contracts of its events.
 func listAccounts(t testing.TB, transaction *ledgerview.Transaction) (accounts [][32]byte) {
-	requireNoError(t, ledgerview.VisitParticipants(transaction.Envelope, func(account [32]byte) { accounts = append(accounts, account) }))
-	requireNoError(t, transaction.VisitMeta(ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
+	require.NoError(t, ledgerview.VisitParticipants(transaction.Envelope, func(account [32]byte) { accounts = append(accounts, account) }))
+	require.NoError(t, transaction.VisitMeta(ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
 		if owner, hasOwner := ledgerview.GetOwner(change.Key); hasOwner {
 			accounts = append(accounts, owner)
 		} else if contractID, isContractData := ledgerview.GetDataContract(change.Key); isContractData {
@@ -94,7 +93,7 @@ func listAccounts(t testing.TB, transaction *ledgerview.Transaction) (accounts [
 func checkExcerpts(t testing.TB, content []byte, networkID chain.Hash, ledger *chain.Ledger, random *rand.Rand) {
 	t.Helper()
 	transactions, err := ledgerview.GetTransactions(ledger, networkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	selections := []ledgerview.Selection{{}, {Indexes: []int{len(transactions)}}}
 	for _, index := range random.Perm(len(transactions))[:min(len(transactions), 4)] {
 		accounts := listAccounts(t, &transactions[index])
@@ -136,15 +135,15 @@ func checkRoundTrip(t testing.TB, networkID chain.Hash, ledgers []chain.Ledger) 
 			t.Fatalf("the archive records of ledger %d differ; error %v", ledger.Sequence, err)
 		}
 		sizes, err := whole.ReadSizes(ledger.Sequence)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		block := openBlock(t, content[:sizes.PrefixBytes:sizes.PrefixBytes], nil)
 		actual, err := block.ReadLedger(ledger.Sequence, &buffer, false)
 		if err != nil || !reflect.DeepEqual(actual, getRecords(ledger)) {
 			t.Fatalf("ledger %d differs; error %v", ledger.Sequence, err)
 		}
-		requireNoError(t, block.CheckLedger(&actual))
+		require.NoError(t, block.CheckLedger(&actual))
 		expected, err := ledgerview.GetTransactions(ledger, networkID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if listed, err := block.ListTransactions(&actual); err != nil || !reflect.DeepEqual(listed, expected) {
 			t.Fatalf("the transactions of ledger %d differ; error %v", ledger.Sequence, err)
 		}
@@ -177,7 +176,7 @@ func TestGeneratedLedgersRoundTripInATenthOfTheirBytes(t *testing.T) {
 	block := openBlock(t, loader.content, loader)
 	defer block.Release()
 	_, err := block.ReadExcerpt(127, &ledgerview.Selection{Indexes: []int{3}})
-	if requireNoError(t, err); loader.loadedBytes > len(content)/20 {
+	if require.NoError(t, err); loader.loadedBytes > len(content)/20 {
 		t.Errorf("one envelope: expected to load at most %d bytes, actual %d", len(content)/20, loader.loadedBytes)
 	}
 }

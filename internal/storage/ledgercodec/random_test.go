@@ -11,6 +11,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/ledgercodec"
@@ -197,14 +198,14 @@ func (g *xdrGenerator) generateTransaction(t *testing.T, isNew func(xdr.Hash) bo
 	for {
 		envelope, result := generateValue[xdr.TransactionEnvelope](g), generateValue[xdr.TransactionResult](g)
 		hash, err := network.HashTransactionInEnvelope(envelope, randomPassphrase)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if inner := result.Result.InnerResultPair; inner != nil {
 			if envelope.FeeBump == nil {
 				continue
 			}
 			result.Result.InnerResultPair = new(*inner)
 			result.Result.InnerResultPair.TransactionHash, err = network.HashTransaction(envelope.FeeBump.Tx.InnerTx.V1.Tx, randomPassphrase)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		if isNew(hash) {
 			return envelope, xdr.TransactionResultPair{TransactionHash: hash, Result: result}

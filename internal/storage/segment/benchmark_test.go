@@ -5,6 +5,8 @@ import (
 	"io"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -25,7 +27,7 @@ func BenchmarkSegment(b *testing.B) {
 			b.Run(load.name+"/"+name, func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
-					requireNoError(b, operation())
+					require.NoError(b, operation())
 				}
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/itemCount, "ns/item")
 				b.ReportMetric(float64(len(file))/itemCount, "file-B/item")
@@ -44,7 +46,7 @@ func BenchmarkSegment(b *testing.B) {
 		runPerItem("index", func() error {
 			builder := index.NewBuilder(source.NetworkID)
 			for i := range source.Ledgers {
-				requireNoError(b, builder.AddLedger(&source.Ledgers[i]))
+				require.NoError(b, builder.AddLedger(&source.Ledgers[i]))
 			}
 			return builder.Finish(io.Discard)
 		})
@@ -66,7 +68,7 @@ func BenchmarkSegment(b *testing.B) {
 			}
 			for sequence := chain.Sequence(1); b.Loop(); sequence = sequence%255 + 1 {
 				_, err := reader.ReadExcerpt(sequence, &ledgerview.Selection{Hash: hashes[sequence], MetaScope: ledgerview.MetaOfAll}, nil)
-				requireNoError(b, err)
+				require.NoError(b, err)
 			}
 		})
 	}
@@ -77,7 +79,7 @@ func BenchmarkDerive(b *testing.B) {
 	source := newReplayedChain(b, 127, 300)
 	reader := source.OpenSegment(b, source.GetRange())
 	state, err := archive.ParseState(source.Snapshots[127].State)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for name, file := range map[string]archive.File{
 		"bucket":  {Category: archive.CategoryBucket, Bucket: state.Levels[2].Curr},
 		"results": {Category: archive.CategoryResults, Checkpoint: 127},

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -24,7 +26,7 @@ func countBuckets(t *testing.T, source *segmenttest.Chain, ledgers chain.Range) 
 	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
 		for _, bucket := range source.Snapshots[checkpoint].NewBuckets {
 			info, err := reader.FindBucket(bucket.Hash())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			counts[info.Storage]++
 		}
 	}
@@ -68,7 +70,7 @@ func TestProvenanceIsStoredAndReplaceable(t *testing.T) {
 		expected = append(expected, chain.Provenance{Range: chain.Range{First: ledger.Sequence, Last: ledger.Sequence}, Method: ledger.Method})
 	}
 	version1, err := os.ReadFile("testdata/version-1.segment")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, test := range []struct {
 		file     []byte
 		expected []chain.Provenance
@@ -81,11 +83,11 @@ func TestProvenanceIsStoredAndReplaceable(t *testing.T) {
 			t.Fatalf("version %d: %d elements of provenance, capabilities %d, error %v", info.FormatVersion, len(info.Receipt.Provenance), info.Capabilities, err)
 		}
 		original, err := segment.Open(bytes.NewReader(test.file), int64(len(test.file)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		cloned := []chain.Provenance{{Range: info.Receipt.Range, Method: chain.MethodExecuted, ClonedFrom: "https://node.example"}}
 		var copied bytes.Buffer
-		requireNoError(t, original.CopyWithProvenance(&copied, original.Info().Engine, cloned))
-		requireNoError(t, checkFile(t, copied.Bytes()))
+		require.NoError(t, original.CopyWithProvenance(&copied, original.Info().Engine, cloned))
+		require.NoError(t, checkFile(t, copied.Bytes()))
 		var end bytes.Buffer
 		keptBytes, err := original.CopyEndWithProvenance(&end, original.Info().Engine, cloned)
 		if err != nil || !bytes.Equal(slices.Concat(test.file[:keptBytes], end.Bytes()), copied.Bytes()) || (keptBytes == 0) != (info.FormatVersion == 1) {
@@ -103,14 +105,14 @@ func TestDamagedObjectIsDetected(t *testing.T) {
 	segment.SetMaxDeferredBytes(t, 100_000)
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 700_000})
 	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
-	requireNoError(t, checkFile(t, file))
+	require.NoError(t, checkFile(t, file))
 	if len(objects) != 1 {
 		t.Fatalf("expected one object, actual %d", len(objects))
 	}
 	for id, object := range objects {
-		requireNoError(t, segment.CheckObject(id, bytes.NewReader(object)))
+		require.NoError(t, segment.CheckObject(id, bytes.NewReader(object)))
 		var mislabeled bytes.Buffer
-		requireNoError(t, segment.WriteObject(&mislabeled, id, func(file io.Writer) error {
+		require.NoError(t, segment.WriteObject(&mislabeled, id, func(file io.Writer) error {
 			return segment.EncodeFile(file, bytes.NewReader([]byte("\x80\x00\x00\x04abcd")))
 		}))
 		flipped := slices.Clone(object)
@@ -135,7 +137,7 @@ func TestMergesOfRealArchivesFollowFromThePreviousState(t *testing.T) {
 		var previous *archive.State
 		for _, checkpoint := range slices.Sorted(maps.Keys(source.Snapshots)) {
 			state, err := archive.ParseState(source.Snapshots[checkpoint].State)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, bucket := range source.Snapshots[checkpoint].NewBuckets {
 				contents[bucket.Hash()] = bucket.(segmenttest.Bucket)
 				level := slices.IndexFunc(state.Levels[:], func(level archive.Level) bool { return level.Curr == bucket.Hash() })

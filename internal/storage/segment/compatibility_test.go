@@ -5,6 +5,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/segment"
 )
 
@@ -14,10 +16,10 @@ import (
 func TestSegmentOfVersion1StillVerifies(t *testing.T) {
 	const expected = "3de3e0a9d7971e0a6c0ec6e239c30b5b2225b6ba93adcd180eb635dfe7c4500f"
 	file, err := os.ReadFile("testdata/version-1.segment")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reader, err := segment.Open(bytes.NewReader(file), int64(len(file)))
-	requireNoError(t, err)
-	requireNoError(t, reader.CheckContent(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, reader.CheckContent(t.Context()))
 	if actual := reader.Info().Receipt.CheckpointDigests[1].String(); actual != expected {
 		t.Errorf("running digest of the last ledger: expected %s, actual %s", expected, actual)
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -15,10 +17,11 @@ func TestCopyOfAPrefixEqualsTheSegmentOfThatPrefix(t *testing.T) {
 	for _, last := range []chain.Sequence{64, 126, 127, 128, 200, 255} {
 		ledgers := chain.Range{First: 64, Last: last}
 		var file bytes.Buffer
-		segmenttest.RequireNoError(t, whole.CopyWithProvenance(&file, "meta", []chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: "source"}}))
+		require.NoError(t, whole.CopyWithProvenance(&file, "meta",
+			[]chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: "source"}}))
 		copied, err := segment.Open(bytes.NewReader(file.Bytes()), int64(file.Len()))
-		segmenttest.RequireNoError(t, err)
-		segmenttest.RequireNoError(t, copied.CheckContent(t.Context()))
+		require.NoError(t, err)
+		require.NoError(t, copied.CheckContent(t.Context()))
 		if expected, actual := source.OpenSegment(t, ledgers).Info(), copied.Info(); !actual.Receipt.Equal(&expected.Receipt) || actual.Engine != "meta" || actual.Receipt.Provenance[0].ClonedFrom != "source" {
 			t.Errorf("ledgers %s: expected %+v, actual %+v", ledgers, expected, actual)
 		}
@@ -28,9 +31,9 @@ func TestCopyOfAPrefixEqualsTheSegmentOfThatPrefix(t *testing.T) {
 func TestCheckBuildsTheRunOfTheSegment(t *testing.T) {
 	reader := newReplayedChain(t, 255, 20).OpenSegment(t, chain.Range{First: 1, Last: 200})
 	expected, err := reader.BuildIndexRun()
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	result, err := reader.Check(t.Context(), segment.CheckOptions{BuildsIndex: true})
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	if actual, _, err := segment.SplitUpload(bytes.NewReader(result.UploadPrefix)); err != nil || !bytes.Equal(expected, actual) {
 		t.Errorf("expected a run of %d bytes, actual %d and error %v", len(expected), len(actual), err)
 	}
@@ -47,9 +50,10 @@ func TestReceiptHidesAKeyThatTheSegmentRecorded(t *testing.T) {
 		"/backups/StellarPublic":               "/backups/StellarPublic",
 	} {
 		var file bytes.Buffer
-		segmenttest.RequireNoError(t, original.CopyWithProvenance(&file, "replay", []chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: stored}}))
+		require.NoError(t, original.CopyWithProvenance(&file, "replay",
+			[]chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: stored}}))
 		copied, err := segment.Open(bytes.NewReader(file.Bytes()), int64(file.Len()))
-		segmenttest.RequireNoError(t, err)
+		require.NoError(t, err)
 		if actual := copied.Info().Receipt.Provenance[0].ClonedFrom; actual != expected {
 			t.Errorf("stored %q: expected ClonedFrom %q, actual %q", stored, expected, actual)
 		}

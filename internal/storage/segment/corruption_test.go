@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
@@ -40,9 +42,9 @@ func TestFlippedBitIsDetectedAndNeverServed(t *testing.T) {
 	source, ledgers := newSmallChain(t), chain.Range{First: 50, Last: 65}
 	file, headerFile := source.WriteSegment(t, ledgers), archive.File{Category: archive.CategoryLedger, Checkpoint: 63}
 	intact, err := source.OpenSegment(t, ledgers).OpenFile(headerFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected, err := io.ReadAll(intact)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for offset := range file {
 		if offset%97 != 0 && offset > 16 && offset < len(file)-300 {
 			continue

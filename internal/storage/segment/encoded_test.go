@@ -5,9 +5,10 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
-	"ledgersync/internal/storage/segment/segmenttest"
 )
 
 func TestEncodedLedgersEqualStoredOnes(t *testing.T) {
@@ -16,8 +17,8 @@ func TestEncodedLedgersEqualStoredOnes(t *testing.T) {
 		batchCount := 0
 		for remaining := (chain.Range{First: 7, Last: 250}); remaining.Count() > 0; batchCount++ {
 			encoded, err := reader.ReadEncodedLedgers(remaining, targetBytes)
-			segmenttest.RequireNoError(t, err)
-			segmenttest.RequireNoError(t, encoded.VisitLedgers(func(located *segment.LocatedLedger) bool {
+			require.NoError(t, err)
+			require.NoError(t, encoded.VisitLedgers(func(located *segment.LocatedLedger) bool {
 				actual, actualSummary := located.Ledger, located.Summary
 				expected, ledgerError := reader.ReadLedger(remaining.First)
 				expectedSummary, summaryError := reader.ReadSummary(remaining.First)
@@ -44,7 +45,7 @@ func TestMalformedEncodedLedgersAreRefused(t *testing.T) {
 		"other ledgers":   func(e *segment.EncodedLedgers) { e.First++ },
 	} {
 		encoded, err := reader.ReadEncodedLedgers(chain.Range{First: 1, Last: 255}, 1<<30)
-		segmenttest.RequireNoError(t, err)
+		require.NoError(t, err)
 		damage(encoded)
 		if err := encoded.VisitLedgers(func(*segment.LocatedLedger) bool { return true }); !errors.Is(err, segment.ErrCorrupt) {
 			t.Errorf("%s: expected ErrCorrupt, actual %v", name, err)

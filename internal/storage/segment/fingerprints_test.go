@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -15,15 +17,15 @@ func TestCopyWithMetaFromASourceHasFingerprints(t *testing.T) {
 		t.Errorf("executed ledgers: expected no fingerprints, actual %x", actual)
 	}
 	var file bytes.Buffer
-	segmenttest.RequireNoError(t, original.CopyWithProvenance(&file, "meta", []chain.Provenance{
+	require.NoError(t, original.CopyWithProvenance(&file, "meta", []chain.Provenance{
 		{Range: chain.Range{First: 64, Last: 70}, Method: chain.MethodExecuted}, {Range: chain.Range{First: 71, Last: 100}, Method: chain.MethodProvenMeta},
 	}))
 	copied, err := segment.Open(bytes.NewReader(file.Bytes()), int64(file.Len()))
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	var expected []byte
 	for ledger := chain.Sequence(64); ledger <= 100; ledger++ {
 		summary, err := original.ReadSummary(ledger)
-		segmenttest.RequireNoError(t, err)
+		require.NoError(t, err)
 		expected = append(expected, chain.GetFingerprint(summary.RunningDigest))
 	}
 	if actual := copied.Info().Receipt.Fingerprints; !bytes.Equal(expected, actual) {

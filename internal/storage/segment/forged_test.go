@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
@@ -29,7 +31,7 @@ func TestCheckRejectsAPlainBlockWithBytesOutsideItsRecords(t *testing.T) {
 		"the end of a truncated clone": {chain.Range{First: 130, Last: 140}, 0, 4, true},
 	} {
 		file, err := segment.MoveToPlainBlock(reader, source.GetLedgers(test.ledgers), test.leadingBytes, test.trailingBytes)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		err = openFile(t, file).CheckContent(t.Context())
 		if (err == nil) != test.isValid || errors.Is(err, segment.ErrCorrupt) == test.isValid {
 			t.Errorf("%s: expected valid: %t, actual error %v", name, test.isValid, err)
@@ -48,7 +50,7 @@ func TestCheckDoesNotHoldTheMetaOfAWholeSpan(t *testing.T) {
 	reader := source.OpenSegment(t, source.GetRange())
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	requireNoError(t, reader.CheckContent(t.Context()))
+	require.NoError(t, reader.CheckContent(t.Context()))
 	runtime.ReadMemStats(&after)
 	if expected, actual := uint64(spanLedgerCount*paddingBytes*2/3), after.TotalAlloc-before.TotalAlloc; actual > expected {
 		t.Errorf("expected at most %d allocated bytes, actual %d", expected, actual)
@@ -62,5 +64,5 @@ func TestCheckDerivesBucketsFromLedgersWhoseMemoryItReuses(t *testing.T) {
 		t.Fatal("no bucket is derived from ledgers")
 	}
 	_, err := source.OpenSegment(t, ledgers).Check(t.Context(), segment.CheckOptions{BuildsIndex: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
@@ -38,7 +40,7 @@ func (h chainHistory) HasShadows(_ context.Context, ledger chain.Sequence) (bool
 func checkRows(t *testing.T, source *segmenttest.Chain, file []byte) (segment.CheckResult, error) {
 	t.Helper()
 	reader, err := segment.Open(bytes.NewReader(file), int64(len(file)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options := segment.CheckOptions{History: chainHistory{source, reader.Info().Receipt.Range}, IsFull: true}
 	_, verifyError := reader.Check(t.Context(), options)
 	options.BuildsIndex = true
@@ -67,7 +69,7 @@ func TestEveryRowOfTheWriterPassesAndNoForgedOne(t *testing.T) {
 		ledgers := size.Range(index)
 		file := source.WriteSegment(t, ledgers)
 		_, err := checkRows(t, source, file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var rows []segmenttest.FileRow
 		_, err = checkRows(t, source, segmenttest.EditFileRows(t, file, func(edited []segmenttest.FileRow) []segmenttest.FileRow {
 			rows = slices.Clone(edited)
@@ -78,7 +80,7 @@ func TestEveryRowOfTheWriterPassesAndNoForgedOne(t *testing.T) {
 			}
 			return edited
 		}))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for i, row := range rows {
 			if row.Kind < segmenttest.KindInline || row.Checkpoint != ledgers.First.Checkpoint() {
 				continue
@@ -120,7 +122,7 @@ func TestRowOfAMergeIsAcceptedExactlyIfThatHasNoShadows(t *testing.T) {
 			contents[bucket.Hash()] = bucket.(segmenttest.Bucket)
 		}
 		state, err := archive.ParseState(snapshot.State)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		state.ClearPendingMerges()
 		states[checkpoint], *snapshot = state, chain.Snapshot{State: state.Encode()}
 		for _, hash := range state.ListNewBuckets(states[checkpoint-chain.CheckpointLedgers]) {
@@ -171,7 +173,7 @@ func TestStateFileWithUnhashedAdditionsIsRefused(t *testing.T) {
 		"another server": func(*archive.State) []byte { return bytes.Replace(original, []byte("ledgersync"), []byte("other"), 1) },
 	} {
 		state, err := archive.ParseState(original)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		source.Snapshots[511].State = change(state)
 		if _, err := checkRows(t, source, source.WriteSegment(t, ledgers)); !errors.Is(err, segment.ErrCorrupt) {
 			t.Errorf("%s: expected ErrCorrupt, actual %v", name, err)
@@ -192,13 +194,13 @@ func TestFalsePendingMergeOfThePreviousStateHidesNoRow(t *testing.T) {
 	previousState := source.Snapshots[255].State
 	for level := range archive.LevelCount {
 		state, err := archive.ParseState(previousState)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		state.Levels[level].Next = archive.Next{State: archive.NextOutput, Output: hidden}
 		source.Snapshots[255].State = state.Encode()
 		if _, err := checkRows(t, source, forged); !errors.Is(err, segment.ErrCorrupt) {
 			t.Errorf("level %d: expected ErrCorrupt, actual %v", level, err)
 		}
 		_, err = checkRows(t, source, original)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }

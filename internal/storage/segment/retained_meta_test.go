@@ -6,6 +6,8 @@ import (
 	"testing"
 	"weak"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
@@ -20,14 +22,14 @@ func TestLimitOnRetainedMetaFreesItAndKeepsTheBytes(t *testing.T) {
 	options.MaxRetainedMetaBytes = 1
 	var file bytes.Buffer
 	writer, err := segment.NewWriter(&file, options)
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	var references []weak.Pointer[byte]
 	for sequence := chain.Sequence(1); sequence <= 191; sequence++ {
 		batch := replayed.GetBatch(chain.Range{First: sequence, Last: sequence})
 		batch.Ledgers = []chain.Ledger{batch.Ledgers[0]}
 		batch.Ledgers[0].Meta = bytes.Clone(batch.Ledgers[0].Meta)
 		references = append(references, weak.Make(&batch.Ledgers[0].Meta[0]))
-		if segmenttest.RequireNoError(t, writer.Append(batch)); sequence != lastOfOpenSpan {
+		if require.NoError(t, writer.Append(batch)); sequence != lastOfOpenSpan {
 			continue
 		}
 		runtime.GC()

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"ledgersync/internal/stellar/archive"
@@ -18,8 +19,6 @@ import (
 	"ledgersync/internal/testutil"
 )
 
-var requireNoError = segmenttest.RequireNoError
-
 func newTestChain(t testing.TB) *segmenttest.Chain {
 	return segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 400, MaxTransactions: 4, BucketBytes: 300_000})
 }
@@ -28,7 +27,7 @@ func newTestChain(t testing.TB) *segmenttest.Chain {
 func checkRoundTrip(t *testing.T, source *segmenttest.Chain, files map[string][]byte, ledgers chain.Range) {
 	t.Helper()
 	reader := source.OpenSegment(t, ledgers)
-	requireNoError(t, reader.CheckContent(t.Context()))
+	require.NoError(t, reader.CheckContent(t.Context()))
 	options := source.GetWriterOptions(ledgers.First)
 	expected := chain.Receipt{Range: ledgers, Start: options.Start}
 	var running chain.Hash
@@ -37,13 +36,13 @@ func checkRoundTrip(t *testing.T, source *segmenttest.Chain, files map[string][]
 	}
 	var read []chain.Ledger
 	for ledger, err := range reader.ReadLedgers(ledgers) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		read = append(read, ledger)
 		header, err := archive.ParseHeader(ledger.Header)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		running = chain.ComputeRunningDigest(running, &ledger)
 		summary, err := reader.ReadSummary(ledger.Sequence)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if expected := (segment.Summary{RunningDigest: running, CloseTime: header.CloseTime}); summary != expected {
 			t.Fatalf("summary of ledger %d: expected %v, actual %v", ledger.Sequence, expected, summary)
 		}
@@ -81,9 +80,9 @@ func checkFiles(t *testing.T, reader *segment.Reader, files map[string][]byte, c
 			t.Fatalf("%s differs from the archive's file; error %v", file.Path(), err)
 		}
 		stored, err := reader.OpenFile(file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected, err := io.ReadAll(stored)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		offset := stored.Size() / 3
 		actual := make([]byte, stored.Size()-offset)
 		if _, err := stored.ReadAt(actual, offset); err != nil || !bytes.Equal(actual, expected[offset:]) {
@@ -120,7 +119,7 @@ func TestOnlyLargeFilesAreStoredAsGzip(t *testing.T) {
 			{Category: archive.CategoryBucket, Bucket: source.Snapshots[127].NewBuckets[0].Hash()},
 		} {
 			stored, err := source.OpenSegment(t, ledgers).OpenFile(file)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			content, err := io.ReadAll(stored)
 			if actual := stored.Derived == nil && segment.IsArchiveFile(content); err != nil || actual != expected {
 				t.Errorf("limit %d, %s: stored as gzip: expected %t, actual %t, error %v", limitBytes, file.Path(), expected, actual, err)
@@ -166,7 +165,7 @@ func TestRoundTrip(t *testing.T) {
 func TestLedgerAboveTheBlockLimitOfMinLZ(t *testing.T) {
 	plain := bytes.Repeat([]byte("ledger"), 2<<20)
 	compressed, err := segment.CompressBlock(nil, plain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual, err := segment.DecompressBlock(nil, compressed); err != nil || !bytes.Equal(actual, plain) {
 		t.Fatalf("expected the %d bytes back, actual %d, error %v", len(plain), len(actual), err)
 	}
@@ -248,7 +247,7 @@ func TestWriterRejectsInvalidInput(t *testing.T) {
 		"no ledger was appended":       {},
 	} {
 		writer, err := segment.NewWriter(io.Discard, source.GetWriterOptions(60))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_ = writer.Append(batch) // Finish repeats the error.
 		if _, err := writer.Finish(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, err)
@@ -284,7 +283,7 @@ func TestWriterReportsTheCauseOfAFailure(t *testing.T) {
 			options := source.GetWriterOptions(1)
 			options.Concurrency = concurrency
 			writer, err := segment.NewWriter(output, options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if err := writer.Append(batch); !errors.Is(err, errInjected) {
 				t.Errorf("concurrency %d, output %T: expected the injected error, actual %v", concurrency, output, err)
 			}

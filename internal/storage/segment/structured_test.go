@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
@@ -26,7 +28,7 @@ import (
 func openFile(t testing.TB, file []byte) *segment.Reader {
 	t.Helper()
 	reader, err := segment.Open(bytes.NewReader(file), int64(len(file)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return reader
 }
 
@@ -36,9 +38,9 @@ func TestLedgersThatTheCodecDoesNotSupportAreStoredPlainly(t *testing.T) {
 	source.Ledgers[large-1].Meta = append(bytes.Clone(source.Ledgers[large-1].Meta), make([]byte, ledgercodec.MaxMetaBytes)...)
 	source.Ledgers[unaligned-1].Meta = append(bytes.Clone(source.Ledgers[unaligned-1].Meta), 1)
 	reader := openFile(t, source.WriteSegment(t, source.GetRange()))
-	requireNoError(t, reader.CheckContent(t.Context()))
+	require.NoError(t, reader.CheckContent(t.Context()))
 	for actual, err := range reader.ReadLedgers(source.GetRange()) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		sequence := actual.Sequence
 		excerpt, err := reader.ReadExcerpt(sequence, &ledgerview.Selection{}, nil)
 		isPlain := sequence == large || sequence.Checkpoint() == chain.Sequence(unaligned).Checkpoint()
@@ -67,12 +69,12 @@ func TestFinalEntriesOfAnAccountAreThoseOfTheWholeLedger(t *testing.T) {
 	reader := openFile(t, replayed.WriteSegment(t, replayed.GetRange()))
 	for _, ledger := range replayed.Ledgers {
 		entries, err := ledgerview.GetFinalEntries(ledger.Meta, ledgerview.IsBalanceKey)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for key, expected := range entries {
 			// A key ends with its owner, its issuer or its pool.
 			selection := segment.EntrySelection{Ledger: ledger.Sequence, Accounts: [][32]byte{[32]byte([]byte(key[len(key)-32:]))}}
 			selection.Matches = func(candidate []byte) bool { return string(candidate) == key }
-			requireNoError(t, reader.VisitFinalEntries([]segment.EntrySelection{selection}, nil, func(actual map[string][]byte, _ *chain.Ledger) {
+			require.NoError(t, reader.VisitFinalEntries([]segment.EntrySelection{selection}, nil, func(actual map[string][]byte, _ *chain.Ledger) {
 				if !reflect.DeepEqual(actual, map[string][]byte{key: expected}) {
 					t.Fatalf("ledger %d, key %x: expected %x, actual %x", ledger.Sequence, key, expected, actual)
 				}
@@ -85,14 +87,14 @@ func TestFinalEntriesOfAnAccountAreThoseOfTheWholeLedger(t *testing.T) {
 func generateContractChain(t *testing.T) *segmenttest.Chain {
 	parameters := generatortest.NewContractParameters(383, 10)
 	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	source := &segmenttest.Chain{
 		NetworkID: archive.ComputeNetworkID(generator.GetPassphrase(parameters)), Snapshots: map[chain.Sequence]*chain.Snapshot{},
 	}
 	for range parameters.Ledgers {
 		closed, err := stream.CloseLedger(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if source.Ledgers = append(source.Ledgers, closed.Ledger); closed.Snapshot == nil {
 			continue
 		}
@@ -100,7 +102,7 @@ func generateContractChain(t *testing.T) *segmenttest.Chain {
 		for _, bucket := range closed.Snapshot.NewBuckets {
 			var content bytes.Buffer
 			_, err := bucket.WriteTo(&content)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			snapshot.NewBuckets = append(snapshot.NewBuckets, segmenttest.Bucket(content.Bytes()))
 		}
 		slices.SortFunc(snapshot.NewBuckets, func(a, b chain.Bucket) int { return strings.Compare(a.Hash().String(), b.Hash().String()) })
@@ -125,11 +127,11 @@ func TestSmallBucketsOfContractLedgersAreDerived(t *testing.T) {
 	}
 	var stored, converted bytes.Buffer
 	proven := []chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted}}
-	requireNoError(t, source.OpenSegment(t, ledgers).CopyWithProvenance(&stored, "test", proven))
+	require.NoError(t, source.OpenSegment(t, ledgers).CopyWithProvenance(&stored, "test", proven))
 	for _, file := range [][]byte{stored.Bytes(), expected} {
 		converted.Reset()
 		_, err := openFile(t, file).Convert(t.Context(), &converted, nil)
-		requireNoError(t, errors.Join(err, checkFile(t, converted.Bytes())))
+		require.NoError(t, errors.Join(err, checkFile(t, converted.Bytes())))
 		derivedCount := 0
 		for _, snapshot := range source.Snapshots {
 			for _, bucket := range snapshot.NewBuckets {
@@ -161,7 +163,7 @@ func TestCachedExcerptsEqualUncachedOnesAndReadOnlyTheirRows(t *testing.T) {
 	content := source.WriteSegment(t, source.GetRange())
 	file := &countingFile{ReaderAt: bytes.NewReader(content)}
 	reader, err := segment.Open(file, int64(len(content)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// It has room for two of the four blocks.
 	cache, selection := segment.NewBlockCache(2<<20), &ledgerview.Selection{Indexes: []int{0, 2}, MetaScope: ledgerview.MetaOfAll}
 	var group sync.WaitGroup
@@ -180,7 +182,7 @@ func TestCachedExcerptsEqualUncachedOnesAndReadOnlyTheirRows(t *testing.T) {
 	countReads := func() int64 {
 		file.readCount.Store(0)
 		_, err := reader.ReadExcerpt(100, selection, cache)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return file.readCount.Load()
 	}
 	countReads()
@@ -196,12 +198,12 @@ func TestExcerptWaitsForASlowDiskTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file := &countingFile{ReaderAt: bytes.NewReader(content)}
 		reader, err := segment.Open(file, int64(len(content)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		readExcerpt := func(delay time.Duration) (_ *ledgercodec.Excerpt, readCount int64) {
 			file.delay = delay
 			file.readCount.Store(0)
 			excerpt, err := reader.ReadExcerpt(60, &ledgerview.Selection{Indexes: []int{0, 2}, MetaScope: ledgerview.MetaOfAll}, nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return excerpt, file.readCount.Load()
 		}
 		expected, fastCount := readExcerpt(0)

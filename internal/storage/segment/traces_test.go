@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
@@ -19,11 +21,11 @@ import (
 func replayBatches(t *testing.T, reference testutil.ReferenceArchive) (source *segmenttest.Chain, batches []chain.Batch) {
 	source = segmenttest.LoadChain(t, reference)
 	session, err := replay.NewEngine(replay.Options{Passphrase: reference.Passphrase}, nil).Open(t.Context(), nil)
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(session.Close)
 	for checkpoint := chain.Sequence(63); checkpoint <= reference.Range.Last; checkpoint += chain.CheckpointLedgers {
 		batch, err := session.Advance(t.Context(), source.GetLedgers(checkpoint.CheckpointRange()), reference.Range.Last)
-		segmenttest.RequireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(batch.Snapshot.Release)
 		batches = append(batches, batch)
 	}
@@ -43,17 +45,17 @@ func replayGeneratedBatches(t *testing.T, upgrades ...scenario.Upgrade) (*segmen
 func writeCheckedSegment(t *testing.T, source *segmenttest.Chain, batches []chain.Batch) (file, prefix []byte) {
 	var output bytes.Buffer
 	writer, err := segment.NewWriter(&output, source.GetWriterOptions(batches[0].Ledgers[0].Sequence))
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	for _, batch := range batches {
-		segmenttest.RequireNoError(t, writer.Append(batch))
+		require.NoError(t, writer.Append(batch))
 	}
 	_, err = writer.Finish()
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	prefix, err = writer.GetUploadPrefix()
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	reader, err := segment.Open(bytes.NewReader(output.Bytes()), int64(output.Len()))
-	segmenttest.RequireNoError(t, err)
-	segmenttest.RequireNoError(t, reader.CheckContent(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, reader.CheckContent(t.Context()))
 	return output.Bytes(), prefix
 }
 
@@ -85,7 +87,7 @@ func TestTracesDoNotChangeASegmentOfStellarCore(t *testing.T) {
 	for _, recorded := range testutil.ListCoreChains(t) {
 		var last chain.Sequence
 		_, err := fmt.Sscanf(recorded.TrustedHash, "%d:", &last)
-		segmenttest.RequireNoError(t, err)
+		require.NoError(t, err)
 		source, batches := replayBatches(t, testutil.ReferenceArchive{
 			Directory: recorded.ArchiveDirectory, Passphrase: recorded.Passphrase, Range: chain.Range{First: 1, Last: last},
 		})

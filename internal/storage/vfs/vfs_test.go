@@ -7,26 +7,21 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestPublishIsAtomicAtEveryPowerLoss(t *testing.T) {
 	for writeCount := range 7 {
 		for seed := range uint64(20) {
 			fs := memfs.New()
-			requireNoError(t, vfs.WriteFile(fs, "/file", []byte("old")))
+			require.NoError(t, vfs.WriteFile(fs, "/file", []byte("old")))
 			fs.CutPowerAfter(writeCount)
 			publishError := vfs.WriteFile(fs, "/file", []byte("new content"))
 			actual, err := vfs.ReadFile(fs.Reboot(rand.New(rand.NewPCG(seed, 0))), "/file")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if string(actual) != "new content" && (publishError == nil || string(actual) != "old") {
 				t.Fatalf("writeCount=%d seed=%d: content %q after publish returned %v", writeCount, seed, actual, publishError)
 			}
@@ -37,14 +32,14 @@ func TestPublishIsAtomicAtEveryPowerLoss(t *testing.T) {
 func TestRebootDropsUnsyncedWrites(t *testing.T) {
 	fs := memfs.New()
 	file, err := fs.Create("/unsynced-content")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.Write([]byte("content"))
-	requireNoError(t, errors.Join(err, fs.SyncDirectory("/")))
+	require.NoError(t, errors.Join(err, fs.SyncDirectory("/")))
 	file, err = fs.Create("/unsynced-entry")
-	requireNoError(t, errors.Join(err, file.Sync()))
+	require.NoError(t, errors.Join(err, file.Sync()))
 	fs = fs.Reboot(nil)
 	names, err := fs.List("/")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := vfs.ReadFile(fs, "/unsynced-content")
 	if err != nil || len(content) != 0 || !slices.Equal(names, []string{"unsynced-content"}) {
 		t.Fatalf("names %q, content %q, error %v; expected one empty file", names, content, err)
@@ -64,22 +59,22 @@ func TestImplementationsPublishAndLock(t *testing.T) {
 	for name, fs := range map[string]vfs.FS{"os": vfs.OS{}, "memory": memfs.New()} {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "a", "b")
-			requireNoError(t, fs.MkdirAll(directory))
+			require.NoError(t, fs.MkdirAll(directory))
 			lock, err := fs.Lock(directory)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if _, err := fs.Lock(directory); !errors.Is(err, vfs.ErrLocked) {
 				t.Fatalf("second lock: expected ErrLocked, actual %v", err)
 			}
 			expected := slices.Repeat([]byte("12345"), 1<<20)
-			requireNoError(t, vfs.WriteFile(fs, filepath.Join(directory, "file"), expected))
+			require.NoError(t, vfs.WriteFile(fs, filepath.Join(directory, "file"), expected))
 			actual, err := vfs.ReadFile(fs, filepath.Join(directory, "file"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if names, _ := fs.List(directory); !slices.Equal(actual, expected) || !slices.Equal(names, []string{"file"}) {
 				t.Fatalf("read %d bytes and names %q, expected %d bytes in one file", len(actual), names, len(expected))
 			}
-			requireNoError(t, lock.Close())
+			require.NoError(t, lock.Close())
 			lock, err = fs.Lock(directory)
-			requireNoError(t, errors.Join(err, lock.Close()))
+			require.NoError(t, errors.Join(err, lock.Close()))
 		})
 	}
 }
@@ -87,11 +82,11 @@ func TestImplementationsPublishAndLock(t *testing.T) {
 func TestMemoryFileKeepsItsSyncedContentWhenItIsOverwritten(t *testing.T) {
 	fs := memfs.New()
 	file, err := fs.Create("/file")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("synced"), 0)
-	requireNoError(t, errors.Join(err, file.Sync(), fs.SyncDirectory("/")))
+	require.NoError(t, errors.Join(err, file.Sync(), fs.SyncDirectory("/")))
 	_, err = file.WriteAt([]byte("lost"), 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual, err := vfs.ReadFile(fs.Reboot(nil), "/file"); err != nil || string(actual) != "synced" {
 		t.Errorf("expected %q, actual %q, %v", "synced", actual, err)
 	}

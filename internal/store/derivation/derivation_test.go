@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
@@ -22,10 +24,7 @@ import (
 
 const segmentSize = chain.DefaultSegmentSize
 
-var (
-	requireNoError = segmenttest.RequireNoError
-	errLost        = errors.New("the segment is lost")
-)
+var errLost = errors.New("the segment is lost")
 
 // testSource is a Source of the full segments of a chain.
 type testSource struct {
@@ -42,12 +41,12 @@ func newTestSource(t *testing.T, source *segmenttest.Chain) *testSource {
 	for index := 0; index <= segmentSize.Index(source.GetRange().Last); index++ {
 		ledgers := segmentSize.Range(index)
 		reader := source.OpenSegment(t, ledgers)
-		requireNoError(t, reader.CheckContent(t.Context()))
+		require.NoError(t, reader.CheckContent(t.Context()))
 		s.segments = append(s.segments, reader)
 		for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
 			for _, bucket := range source.Snapshots[checkpoint].NewBuckets {
 				info, err := reader.FindBucket(bucket.Hash())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				s.buckets = append(s.buckets, info)
 			}
 		}
@@ -154,7 +153,8 @@ func TestMissingOrWrongInputGivesNoFile(t *testing.T) {
 		source.segments[1] = kept
 		source.replaceFile = func(chain.Hash) io.ReadSeeker {
 			var empty bytes.Buffer
-			requireNoError(t, segment.EncodeFile(&empty, bytes.NewReader([]byte("\x80\x00\x00\x0c\xff\xff\xff\xff\x00\x00\x00\x13\x00\x00\x00\x00"))))
+			require.NoError(t, segment.EncodeFile(&empty,
+				bytes.NewReader([]byte("\x80\x00\x00\x0c\xff\xff\xff\xff\x00\x00\x00\x13\x00\x00\x00\x00"))))
 			return bytes.NewReader(empty.Bytes())
 		}
 		_, wrongError := readBucket(d, bucket)

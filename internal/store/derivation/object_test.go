@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
@@ -19,8 +21,8 @@ func TestObjectIsServedAsItsArchiveFile(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(record)
 	content := archive.AppendRecord(nil, record)
 	var stored, expected bytes.Buffer
-	requireNoError(t, segment.EncodeFile(&stored, bytes.NewReader(content)))
-	requireNoError(t, archive.WriteBucketFile(&expected, bytes.NewReader(content)))
+	require.NoError(t, segment.EncodeFile(&stored, bytes.NewReader(content)))
+	require.NoError(t, archive.WriteBucketFile(&expected, bytes.NewReader(content)))
 	source := &testSource{segments: []*segment.Reader{{}}}
 	source.replaceFile = func(chain.Hash) io.ReadSeeker { return bytes.NewReader(stored.Bytes()) }
 	bucket := segment.BucketInfo{Hash: sha256.Sum256(content), Checkpoint: 63, Storage: segment.StorageObject, SizeBytes: int64(len(content))}
@@ -32,7 +34,7 @@ func TestObjectIsServedAsItsArchiveFile(t *testing.T) {
 			t.Errorf("expected no file for AccessSize, actual %+v, error %v", file, err)
 		}
 		file, err := d.Open(t.Context(), bucket, EncodingArchive, AccessSequential)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var actual bytes.Buffer
 		if isStreamed := bucket.SizeBytes > maxSerialBytes; isStreamed {
 			err = file.WriteStream(&actual)

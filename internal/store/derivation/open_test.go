@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -66,7 +68,7 @@ func TestLargeBucketIsStreamedWithoutDiskSpace(t *testing.T) {
 		d.maxSerialBucketBytes, d.options.GetSpareBytes = maxSerialBytes, func() int64 { return 0 }
 		for _, bucket := range f.merges {
 			file, err := d.Open(t.Context(), bucket, EncodingArchive, AccessSequential)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			var actual bytes.Buffer
 			if err := file.WriteStream(&actual); err != nil || !bytes.Equal(actual.Bytes(), f.getFile(bucket)) {
 				t.Errorf("%+v with a serial limit of %d differs from the archive's file; error %v", bucket, maxSerialBytes, err)
@@ -82,13 +84,13 @@ func TestBucketForTheSerialWriterIsMergedOnce(t *testing.T) {
 	d := newStreamingDeriver(t, observedSource{f.source, func(context.Context) { openCount.Add(1) }})
 	d.maxSerialBucketBytes = archive.MaxSerialBucketBytes
 	_, err := d.newJob().openMergeInputs(t.Context(), bucket)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	inputCount := openCount.Swap(0)
 	_, err = d.newJob().estimateInputBytes(t.Context(), bucket, d.maxSerialBucketBytes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	maxCount := 2*inputCount + openCount.Swap(0) // The attempt in memory opens the inputs too.
 	file, err := d.Open(t.Context(), bucket, EncodingArchive, AccessSequential)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if file.SectionReader == nil || openCount.Load() > maxCount {
 		t.Fatalf("expected a whole file after at most %d opened inputs, actual %v after %d", maxCount, file.SectionReader, openCount.Load())
 	}
@@ -117,7 +119,7 @@ func TestStreamWithAnotherHashIsNoCompleteGzipFile(t *testing.T) {
 	bucket.Hash[0]++
 	for _, contentBytes := range []int64{1, archive.MaxSerialBucketBytes + 1} {
 		file, err := d.openStream(t.Context(), bucket, EncodingArchive, contentBytes)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var sent bytes.Buffer
 		streamError := file.WriteStream(&sent)
 		content, readError := gzip.NewReader(&sent)
@@ -219,7 +221,7 @@ func TestSpoolsTakeAtMostHalfOfTheSpareSpace(t *testing.T) {
 		if file, err := d.Open(ctx, bucket, EncodingArchive, AccessRandom); errors.Is(err, errNoSpace) {
 			refused = append(refused, bucket)
 		} else {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			heldBytes += file.Size()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -57,11 +58,11 @@ func TestShortSegmentLeavesLevel10AndTheHotArchiveToDerivation(t *testing.T) {
 	contents := map[chain.Hash][]byte{}
 	takeSnapshot := func(list *bucketlist.List) archive.Levels {
 		levels, newBuckets, err := list.GetSnapshot()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, bucket := range newBuckets {
 			var content bytes.Buffer
 			_, err := bucket.WriteTo(&content)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			contents[bucket.Hash()] = content.Bytes()
 			bucket.Release()
 		}
@@ -99,8 +100,8 @@ func requireDerivedOnlyAtTheTip(t *testing.T, previous, state *archive.State, co
 	source := segmenttest.NewCheckpoint(t, state, newBuckets)
 	file := source.WriteTemporarySegment(t, source.GetRange())
 	short, err := segment.Open(bytes.NewReader(file), int64(len(file)))
-	requireNoError(t, err)
-	requireNoError(t, short.CheckContent(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, short.CheckContent(t.Context()))
 	if _, err := short.Check(t.Context(), segment.CheckOptions{IsFull: true}); !errors.Is(err, segment.ErrCorrupt) {
 		t.Errorf("checked as a full segment: expected ErrCorrupt, actual %v", err)
 	}

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -14,7 +16,7 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-var requireNoError = segmenttest.RequireNoError
+var requireNoError = require.NoError
 
 func TestOpenFilesAreBoundedAndAReadOutlivesADeletion(t *testing.T) {
 	source, fileSystem := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 6}), memfs.New()

@@ -11,8 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
@@ -21,7 +22,7 @@ import (
 
 func newCredentials(t *bubble.T) *transport.Credentials {
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-	segmenttest.RequireNoError(t, err)
+	require.NoError(t, err)
 	return credentials.WithDialer(t.Dial)
 }
 
@@ -106,7 +107,7 @@ func TestPartOfATLSRecordIsProgress(t *testing.T) {
 		go func() { _ = transport.Serve(t.Context(), slowListener{listener}, credentials, handler) }()
 		client := storeclient.New(credentials)
 		defer client.Close()
-		segmenttest.RequireNoError(
+		require.NoError(
 			t,
 			client.FetchSegment(t.Context(), listener.Addr().String(), chain.Range{First: 1, Last: 63}, func(content io.Reader, _ int64) error {
 				_, err := io.Copy(io.Discard, content)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/meta"
@@ -33,13 +34,6 @@ type Chain struct {
 	Genesis    *recording.Genesis // nil without complete state
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // ReadChains returns the chains in the files of the reference data that match pattern.
 func ReadChains(t testing.TB, pattern string) (all []*Chain) {
 	t.Helper()
@@ -50,11 +44,11 @@ func ReadChains(t testing.TB, pattern string) (all []*Chain) {
 	}
 	for _, path := range paths {
 		chains, err := recording.Read(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, recorded := range chains {
 			c := &Chain{Chain: recorded, Path: strings.TrimPrefix(path, directory), Passphrase: recordingtest.GetPassphrase(filepath.Base(path))}
 			c.Genesis, err = recorded.FindGenesis(c.Passphrase, filepath.Join(directory, "meta-chains/genesis"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			all = append(all, c)
 		}
 	}
@@ -65,7 +59,7 @@ func ReadChains(t testing.TB, pattern string) (all []*Chain) {
 func Encode(t testing.TB, value encoding.BinaryMarshaler) []byte {
 	t.Helper()
 	encoded, err := value.MarshalBinary()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return encoded
 }
 
@@ -74,7 +68,7 @@ func Encode(t testing.TB, value encoding.BinaryMarshaler) []byte {
 func (c *Chain) WriteArchive(t testing.TB, last chain.Sequence) string {
 	t.Helper()
 	producer, genesis, err := replay.NewProducer(replay.Options{Passphrase: c.Passphrase})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	producer.Close()
 	if genesis.Hash != c.Ledgers[0].PreviousHash {
 		t.Fatalf("%s does not start from the genesis of its passphrase", c.Path)
@@ -85,7 +79,7 @@ func (c *Chain) WriteArchive(t testing.TB, last chain.Sequence) string {
 			batch.Ledgers = append([]chain.Ledger{genesis}, batch.Ledgers...)
 		}
 		_, err := generator.WriteCheckpoint(directory, batch)
-		requireNoError(t, errors.Join(err, generator.WriteRootState(directory, batch.Snapshot.State)))
+		require.NoError(t, errors.Join(err, generator.WriteRootState(directory, batch.Snapshot.State)))
 	}
 	return directory
 }
@@ -95,17 +89,17 @@ func (c *Chain) WriteArchive(t testing.TB, last chain.Sequence) string {
 func (c *Chain) Extend(t testing.TB, last chain.Sequence) (checkpoints []chain.Batch) {
 	t.Helper()
 	prover, err := meta.NewProver(archive.ComputeNetworkID(c.Passphrase), c.Genesis.Version, c.Genesis.Entries)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer prover.Close()
 	var batch chain.Batch
 	for index := range int(last - 1) {
 		if index == len(c.Ledgers) {
 			c.appendEmptyLedger(t, prover)
 		}
-		requireNoError(t, prover.Prove(&c.Ledgers[index]))
+		require.NoError(t, prover.Prove(&c.Ledgers[index]))
 		batch.Ledgers = append(batch.Ledgers, c.Ledgers[index])
 		batch.Snapshot, err = prover.GetSnapshot(c.Passphrase)
-		if requireNoError(t, err); batch.Snapshot != nil {
+		if require.NoError(t, err); batch.Snapshot != nil {
 			t.Cleanup(batch.Snapshot.Release)
 			checkpoints, batch = append(checkpoints, batch), chain.Batch{}
 		}
@@ -117,7 +111,7 @@ func (c *Chain) Extend(t testing.TB, last chain.Sequence) (checkpoints []chain.B
 func (c *Chain) appendEmptyLedger(t testing.TB, prover *meta.Prover) {
 	previous := &c.Ledgers[len(c.Ledgers)-1]
 	var decoded xdr.LedgerCloseMeta
-	requireNoError(t, decoded.UnmarshalBinary(previous.Meta))
+	require.NoError(t, decoded.UnmarshalBinary(previous.Meta))
 	header := decoded.LedgerHeaderHistoryEntry().Header
 	phases := []xdr.TransactionPhase{{V0Components: &[]xdr.TxSetComponent{}}, {V0Components: &[]xdr.TxSetComponent{}}}
 	if header.LedgerVersion >= 23 {
@@ -140,7 +134,7 @@ func (c *Chain) appendEmptyLedger(t testing.TB, prover *meta.Prover) {
 func (c *Chain) appendLedger(t testing.TB, prover *meta.Prover, header xdr.LedgerHeader, newMeta func(xdr.LedgerHeaderHistoryEntry) xdr.LedgerCloseMeta) {
 	build := func() *chain.Ledger {
 		ledger, err := ledgermeta.Canonicalize(Encode(t, newMeta(xdr.LedgerHeaderHistoryEntry{Hash: sha256.Sum256(Encode(t, header)), Header: header})))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return &ledger
 	}
 	mismatch, _ := errors.AsType[*engine.InvalidMetaError](prover.Prove(build()))
@@ -160,9 +154,9 @@ func WriteLake(t testing.TB, passphrase string, ledgersPerBatch int, records [][
 	directory, config := t.TempDir(), lake.NewConfig(passphrase, ledgersPerBatch)
 	for first := sep54.FirstLedger; len(records) > 0; {
 		count := min(config.GetBatchRange(first).Count(), len(records))
-		requireNoError(t, lake.WriteBatch(directory, config, first, records[:count]))
+		require.NoError(t, lake.WriteBatch(directory, config, first, records[:count]))
 		first, records = first+chain.Sequence(count), records[count:]
 	}
-	requireNoError(t, lake.WriteConfig(directory, config))
+	require.NoError(t, lake.WriteConfig(directory, config))
 	return directory
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/engine/replay"
@@ -18,19 +19,19 @@ import (
 func ReplayArchive(t testing.TB, directory, passphrase string) *Chain {
 	t.Helper()
 	chains, err := recording.Read(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	recloser, err := replay.OpenRecloser(t.Context(), replay.Options{Passphrase: passphrase}, nil, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer recloser.Close()
 	c := &Chain{Path: directory, Passphrase: passphrase}
 	for index := range chains[0].Ledgers {
 		ledger, err := recloser.CloseLedger(&chains[0].Ledgers[index], nil)
-		if requireNoError(t, err); ledger.Sequence > 1 {
+		if require.NoError(t, err); ledger.Sequence > 1 {
 			c.Ledgers, c.RecordedMeta = append(c.Ledgers, ledger), append(c.RecordedMeta, ledger.Meta)
 		}
 	}
 	c.Genesis, err = c.FindGenesis(passphrase, "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return c
 }
 
@@ -39,17 +40,17 @@ func ReplayArchive(t testing.TB, directory, passphrase string) *Chain {
 func (c *Chain) AppendUpgrade(t testing.TB, recorded *Chain) {
 	t.Helper()
 	prover, err := meta.NewProver(archive.ComputeNetworkID(c.Passphrase), c.Genesis.Version, c.Genesis.Entries)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer prover.Close()
 	for index := range c.Ledgers {
-		requireNoError(t, prover.Prove(&c.Ledgers[index]))
+		require.NoError(t, prover.Prove(&c.Ledgers[index]))
 	}
 	var template, previous xdr.LedgerCloseMeta
-	requireNoError(t, template.UnmarshalBinary(recorded.Ledgers[slices.IndexFunc(recorded.Ledgers, func(ledger chain.Ledger) bool {
+	require.NoError(t, template.UnmarshalBinary(recorded.Ledgers[slices.IndexFunc(recorded.Ledgers, func(ledger chain.Ledger) bool {
 		header, _ := archive.ParseHeader(ledger.Header)
 		return !replay.IsProtocolSupported(header.Version)
 	})].Meta))
-	requireNoError(t, previous.UnmarshalBinary(c.Ledgers[len(c.Ledgers)-1].Meta))
+	require.NoError(t, previous.UnmarshalBinary(c.Ledgers[len(c.Ledgers)-1].Meta))
 	header, previousHash := previous.LedgerHeaderHistoryEntry().Header, previous.LedgerHash()
 	header.LedgerSeq++
 	upgrade := template.UpgradesProcessing()[0]

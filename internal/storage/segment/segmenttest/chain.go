@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -58,16 +59,8 @@ func Encode(t testing.TB, value any) []byte {
 	t.Helper()
 	var buffer bytes.Buffer
 	_, err := xdr.Marshal(&buffer, value)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	return buffer.Bytes()
-}
-
-// RequireNoError ends the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // NewChain returns a chain from genesis, with meta. One of its buckets is new at
@@ -186,12 +179,12 @@ func (c *Chain) writeSegment(t testing.TB, ledgers chain.Range, options segment.
 	t.Helper()
 	var file bytes.Buffer
 	writer, err := segment.NewWriter(&file, options)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	for first := ledgers.First; first <= ledgers.Last; first = first.Checkpoint() + 1 {
-		RequireNoError(t, writer.Append(c.GetBatch(chain.Range{First: first, Last: min(first.Checkpoint(), ledgers.Last)})))
+		require.NoError(t, writer.Append(c.GetBatch(chain.Range{First: first, Last: min(first.Checkpoint(), ledgers.Last)})))
 	}
 	_, err = writer.Finish()
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	return file.Bytes()
 }
 
@@ -200,7 +193,7 @@ func (c *Chain) OpenSegment(t testing.TB, ledgers chain.Range) *segment.Reader {
 	t.Helper()
 	file := c.WriteSegment(t, ledgers)
 	reader, err := segment.Open(bytes.NewReader(file), int64(len(file)))
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	return reader
 }
 
@@ -224,12 +217,12 @@ func (c *Chain) WriteArchive(t testing.TB) map[string][]byte {
 		files[archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)] = snapshot.State
 		for _, category := range []archive.Category{archive.CategoryLedger, archive.CategoryTransactions, archive.CategoryResults} {
 			var file bytes.Buffer
-			RequireNoError(t, archive.WriteCheckpointFile(&file, category, c.GetLedgers(checkpoint.CheckpointRange())))
+			require.NoError(t, archive.WriteCheckpointFile(&file, category, c.GetLedgers(checkpoint.CheckpointRange())))
 			files[archive.GetCheckpointPath(category, checkpoint)] = file.Bytes()
 		}
 		for _, bucket := range snapshot.NewBuckets {
 			var file bytes.Buffer
-			RequireNoError(t, archive.WriteBucketFile(&file, bucket))
+			require.NoError(t, archive.WriteBucketFile(&file, bucket))
 			files[archive.GetBucketPath(bucket.Hash())] = file.Bytes()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -56,7 +57,7 @@ func (b *ledgerBuilder) buildPayment(sequence chain.Sequence) ([]byte, xdr.Trans
 		Signatures: []xdr.DecoratedSignature{{Signature: signature}},
 	}})
 	hash, err := archive.ComputeTransactionHash(b.networkID, envelope)
-	RequireNoError(b.t, err)
+	require.NoError(b.t, err)
 	return envelope, xdr.TransactionResultMeta{
 		Result: xdr.TransactionResultPair{TransactionHash: xdr.Hash(hash), Result: xdr.TransactionResult{
 			FeeCharged: 100, Result: xdr.TransactionResultResult{Results: &[]xdr.OperationResult{}},
@@ -90,11 +91,11 @@ func (b *ledgerBuilder) buildLedger(sequence chain.Sequence, stateHash chain.Has
 		header.ScpValue.TxSetHash, header.TxSetResultHash = xdr.Hash(setHash), sha256.Sum256(Encode(b.t, resultSet))
 	}
 	ledger, err := archive.NewLedger(archive.EncodeHeaderRecord(Encode(b.t, header)))
-	RequireNoError(b.t, err)
-	RequireNoError(b.t, meta.LedgerHeader.UnmarshalBinary(ledger.Header))
+	require.NoError(b.t, err)
+	require.NoError(b.t, meta.LedgerHeader.UnmarshalBinary(ledger.Header))
 	if transactions != nil {
 		var record xdr.TransactionHistoryEntry
-		RequireNoError(b.t, record.UnmarshalBinary(transactions))
+		require.NoError(b.t, record.UnmarshalBinary(transactions))
 		meta.TxSet = record.TxSet
 	}
 	ledger.Transactions, ledger.Results, ledger.Meta = transactions, results, Encode(b.t, xdr.LedgerCloseMeta{V0: &meta})

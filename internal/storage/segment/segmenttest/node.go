@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
@@ -39,6 +41,6 @@ func (c *Chain) StartNode(t testing.TB, status *protocol.Status, handler http.Ha
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	client, err := nodeclient.New(server.URL, "")
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	return client
 }

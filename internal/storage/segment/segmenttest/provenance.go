@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -17,6 +19,7 @@ const (
 func (c *Chain) WriteClonedSegment(t testing.TB, ledgers chain.Range, clonedFrom string) []byte {
 	var file bytes.Buffer
 	original := c.OpenSegment(t, ledgers)
-	RequireNoError(t, original.CopyWithProvenance(&file, original.Info().Engine, []chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: clonedFrom}}))
+	require.NoError(t, original.CopyWithProvenance(&file, original.Info().Engine,
+		[]chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: clonedFrom}}))
 	return file.Bytes()
 }

@@ -3,6 +3,8 @@ package segmenttest
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/chain"
@@ -16,12 +18,12 @@ func ReplayChain(t testing.TB, generated *generatortest.Chain, last chain.Sequen
 		Directory: generated.ArchiveDirectory, Passphrase: generated.Manifest.Passphrase, Range: chain.Range{First: 1, Last: last},
 	})
 	session, err := replay.NewEngine(replay.Options{Passphrase: generated.Manifest.Passphrase}, nil).Open(t.Context(), nil)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	defer session.Close()
 	for checkpoint := chain.Sequence(63); checkpoint <= last; checkpoint += chain.CheckpointLedgers {
 		ledgers := source.GetLedgers(checkpoint.CheckpointRange())
 		batch, err := session.Advance(t.Context(), ledgers, last)
-		RequireNoError(t, err)
+		require.NoError(t, err)
 		batch.Snapshot.Release()
 		copy(ledgers, batch.Ledgers)
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -41,10 +43,10 @@ func EditFileRows(t testing.TB, file []byte, edit func([]FileRow) []FileRow) (ed
 	table := content[order.Uint64(footer[240:])+uint64(last-first+1)*rowBytes:]
 	provenance := bytes.Clone(table[len(rows)*rowBytes:][:order.Uint32(footer[4:])])
 	_, err := binary.Decode(table, order, rows)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	rows = edit(rows)
 	tableBytes, err := binary.Encode(table, order, rows)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	copy(table[tableBytes:], provenance)
 	order.PutUint32(footer[248:], uint32(len(rows)))
 	for payload := range slices.Chunk(content, pageBytes-checksumBytes) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -13,7 +15,7 @@ func (c *Chain) EditState(t testing.TB, checkpoint chain.Sequence, edit func(*ar
 	t.Helper()
 	snapshot := c.Snapshots[checkpoint]
 	state, err := archive.ParseState(snapshot.State)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	edit(state)
 	c.Snapshots[checkpoint] = &chain.Snapshot{State: state.Encode(), NewBuckets: slices.DeleteFunc(slices.Clone(snapshot.NewBuckets), func(bucket chain.Bucket) bool {
 		return !slices.Contains(state.ListBuckets(), bucket.Hash())
