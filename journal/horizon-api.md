@@ -69,3 +69,8 @@ become 503. Unserved routes are 501, not Horizon's 404 `not_implemented`, becaus
 
 `--classic-events` derives the events in the exporter, so the node's meta and its digests do not change. For 16,169 transactions of recorded public ledgers whose producer emitted
 events, ours are equal byte for byte. `getLedgers` stays without them: other nodes follow and check that method, and it would have to decode every ledger that it now copies.
+
+## Reproducing the figures
+
+The costs of a page were measured on a chain of a million transactions, for accounts with at least 50 payments, with 8 clients on a busy machine. A store reads and encodes a new ledger once for all its streams;
+`go test ./internal/query -run '^$' -bench 5000Streams -benchtime 5x` measures their delay.

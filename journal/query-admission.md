@@ -91,3 +91,9 @@ Other jobs lowered two capacities of the last row, so those runs had about 2.5 t
 The likely cause is that requests waited for the processor before they reached the limiter. The yield lets them reach it first; it was not measured apart from the window, nor under that disturbance.
 
 A request that waited for the voters kept its memory, which probably explains why past balances slowed down while the leader was paused. It now releases its memory after 25 ms, and waits for it again afterwards.
+
+## The rule in full
+
+A store admits as many requests of a class as it has finished in the last 100 ms, and at least 64 and 16 for each core. It refuses further ones only after a burst of 50 ms.
+A request that has waited 25 ms for the voters does not count, and holds no memory. A request reads only as many ledgers at once as fit in a quarter of `query_memory_mb`, and at least one.
+A page of past state ends after 5 s only once its first batch is read.
