@@ -14,6 +14,9 @@ const internalPrefix = "ledgersync/internal/"
 // memberGroups is what stores and coordinators share.
 const memberGroups = `consensus|nodestate|replication|migration`
 
+// leaderParts is the packages whose state the leader's lock guards.
+const leaderParts = `coordinator/(prefix|session|workerset|storeset|replicaset|condition|progress|problemlog|sourceuse|nodesettings)`
+
 // groupImports lists each directory of internal/ with the packages of other
 // groups that its non-test files may import. Every group may import platform
 // and storage/vfs.
@@ -43,6 +46,8 @@ var groupImports = map[string]string{
 var importRules = []struct{ reason, importer, exempt, imported string }{
 	{"decisions are separate from I/O", `coordinator/(scheduler|stitcher|inventory)|source/trust`, ``,
 		`os|net|syscall|storage/vfs|wire/transport|source/mirror|consensus`},
+	{"the leader's parts neither own the record nor use a disk or a socket", leaderParts, ``, `os|net|syscall|storage/vfs|consensus`},
+	{"only the leader holds its lock", leaderParts, ``, `sync`},
 	{"only the engine knows transaction semantics", `.*`, `engine|ledgersync/bench`, `engine/replay/.+`},
 	{"only package consensus uses raft", `.*`, `consensus`, `go\.etcd\.io/raft`},
 	{"only a migration reads the database of an earlier release", `.*`, `migration`, `go\.etcd\.io/(bbolt|etcd)`},

@@ -12,14 +12,12 @@ import (
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/nodesettings"
 	"ledgersync/internal/coordinator/sourceuse"
+	"ledgersync/internal/coordinator/storeset"
 	"ledgersync/internal/wire/protocol"
 )
 
 // errSettingsChanged makes the caller try again.
 var errSettingsChanged = errors.New("the settings have changed during the request")
-
-// recordChange is an argument of consensus.Term.Update.
-type recordChange func(*protocol.Record) error
 
 // administer applies request, and returns once the change is committed.
 func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminReply, error) {
@@ -64,7 +62,7 @@ func (l *leader) checkVotersCanWrite() error {
 	for _, voter := range status.Voters {
 		name, isStore := strings.CutPrefix(voter, sourceuse.StorePrefix)
 		hasProblem := slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.HasPrefix(problem, voter+" ") })
-		if store := l.stores.members[name]; hasProblem || isStore && store != nil && store.HasFailingDisk {
+		if hasProblem || isStore && l.stores.HasFailingDisk(name) {
 			failing = append(failing, voter)
 		}
 	}
@@ -76,14 +74,14 @@ func (l *leader) checkVotersCanWrite() error {
 }
 
 // planChange returns a refusal, or an error after which the caller tries again.
-func (l *leader) planChange(request *protocol.AdminRequest) (recordChange, error) {
+func (l *leader) planChange(request *protocol.AdminRequest) (storeset.RecordChange, error) {
 	switch {
 	case request.AddStore != "":
-		return planAddition(request.AddStore), nil
+		return storeset.PlanAddition(request.AddStore), nil
 	case request.DrainStore != "":
-		return l.stores.planDrain(request.DrainStore, l.nodeSettings.Replicas, request.DiscardsLastCopies)
+		return l.stores.PlanDrain(request.DrainStore, l.nodeSettings.Replicas, request.DiscardsLastCopies)
 	case request.CancelDrain != "":
-		return l.stores.planCancellation(request.CancelDrain)
+		return l.stores.PlanCancellation(request.CancelDrain)
 	}
 	settings, err := l.planSettings(request)
 	if err != nil {
@@ -110,7 +108,7 @@ func (l *leader) planSettings(request *protocol.AdminRequest) (protocol.NodeSett
 		return previous, err
 	}
 	if settings.Replicas > l.nodeSettings.Replicas {
-		if err := l.stores.checkWritable(settings.Replicas, ""); err != nil {
+		if err := l.stores.CheckWritable(settings.Replicas, ""); err != nil {
 			return previous, fmt.Errorf("replicas=%d would stop the watermark: %w", settings.Replicas, err)
 		}
 	}

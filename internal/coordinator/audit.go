@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/nodesettings"
+	"ledgersync/internal/coordinator/prefix"
 	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -32,7 +32,7 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 		Retries: protocol.Retries{LeasesLost: counters.LeasesLost, SegmentsRedone: counters.SegmentsRedone},
 		Errors:  append(status.Errors, status.ResolvedErrors...), Halt: status.Halt, LostLeases: status.LostLeases,
 	}
-	if firstIncomplete := l.prefix.size.Range(len(l.prefix.stitcher.GetReceipts())); status.Watermark > firstIncomplete.Last {
+	if firstIncomplete := l.prefix.Size.Range(len(l.prefix.Stitcher.GetReceipts())); status.Watermark > firstIncomplete.Last {
 		audit.BoundariesThrough = firstIncomplete.First - 1
 	}
 	audit.Provenance = l.listProvenance(math.MaxInt)
@@ -40,8 +40,8 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 		audit.Trust.NetworkURL = l.network.Client.String()
 	}
 	highest := &audit.Trust.HighestAnchor
-	highest.Ledger = l.prefix.anchors.GetHighest()
-	highest.Hash, _ = l.prefix.anchors.GetHash(highest.Ledger)
+	highest.Ledger = l.prefix.Anchors.GetHighest()
+	highest.Hash, _ = l.prefix.Anchors.GetHash(highest.Ledger)
 
 	mirrors := slices.Clone(l.nodeSettings.Mirrors)
 	for _, url := range l.sourceUse.ListNames() {
@@ -58,13 +58,9 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 	return audit, nil
 }
 
-func compareAnchorLedger(anchor chain.Anchor, ledger chain.Sequence) int {
-	return cmp.Compare(anchor.Ledger, ledger)
-}
-
 func (l *leader) listTrustedHashes(_ context.Context, within *chain.Range) (*protocol.Page[chain.Anchor], error) {
 	anchors := l.options.TrustedHashes
-	start, _ := slices.BinarySearchFunc(anchors, within.First, compareAnchorLedger)
+	start, _ := slices.BinarySearchFunc(anchors, within.First, prefix.CompareAnchorLedger)
 	end := start
 	for end < min(len(anchors), start+protocol.MaxBatchItems) && anchors[end].Ledger <= within.Last {
 		end++
@@ -76,12 +72,13 @@ func (l *leader) listTrustedHashes(_ context.Context, within *chain.Range) (*pro
 // no quorum and any leadership continues the list of another.
 func (l *leader) listBoundaries(_ context.Context, within *chain.Range) (*protocol.Page[protocol.SegmentBoundaries], error) {
 	l.mutex.Lock()
-	receipts, digests := l.prefix.stitcher.GetReceipts(), l.prefix.stitcher.GetDigests()
+	receipts, digests := l.prefix.Stitcher.GetReceipts(), l.prefix.Stitcher.GetDigests()
 	l.mutex.Unlock()
 	page := new(protocol.Page[protocol.SegmentBoundaries])
-	for index := l.prefix.size.Index(within.First); l.prefix.size.Range(index).Last <= within.Last && len(page.Items) < protocol.MaxBatchItems; index++ {
+	for index := l.prefix.Size.Index(within.First); l.prefix.Size.Range(index).Last <= within.Last &&
+		len(page.Items) < protocol.MaxBatchItems; index++ {
 		if index >= len(receipts) {
-			return nil, fmt.Errorf("the receipt of segment %s is not restored yet", l.prefix.size.Range(index))
+			return nil, fmt.Errorf("the receipt of segment %s is not restored yet", l.prefix.Size.Range(index))
 		}
 		receipt := receipts[index]
 		page.Items = append(page.Items, protocol.SegmentBoundaries{

@@ -9,9 +9,9 @@ import (
 
 func TestAuditListsArePaged(t *testing.T) {
 	const size, segmentCount = chain.SegmentSize(chain.CheckpointLedgers), protocol.MaxBatchItems + 10
-	l := &leader{server: new(server), hub: new(hub), prefix: newPrefix(size, nil)}
+	l := &leader{server: new(server), prefix: newTestPrefix(t, size)}
 	for index := range segmentCount {
-		if err := l.prefix.stitcher.Extend(&chain.Receipt{Range: size.Range(index), CheckpointDigests: make([]chain.Hash, 1)}); err != nil {
+		if err := l.prefix.Stitcher.Extend(&chain.Receipt{Range: size.Range(index), CheckpointDigests: make([]chain.Hash, 1)}); err != nil {
 			t.Fatal(err)
 		}
 		l.options.TrustedHashes = append(l.options.TrustedHashes, chain.Anchor{Ledger: size.Range(index).Last})

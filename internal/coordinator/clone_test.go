@@ -159,36 +159,15 @@ func TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip(t *testi
 // The first follower reads the header files of its segment, for which the other mirror may be unavailable.
 func TestCloneSourceRemainsAMirrorUntilThePlannerReleasesIt(t *testing.T) {
 	mirrors := []protocol.MirrorConfig{{URL: "file:///mirror"}, {URL: "file:///backup", IsCloneSource: true}}
-	l := &leader{server: new(server), hub: new(hub), prefix: newTestPrefix(), network: new(networktip.Monitor)}
+	l := &leader{server: new(server), prefix: newTestPrefix(t, testSegmentSize), network: new(networktip.Monitor)}
 	l.identity, l.options.CloneSources = testIdentity, []string{"file:///backup"}
-	l.prefix.floor.Ledger = 100
-	l.prefix.clones.SetSources([]protocol.CloneSource{{URL: "file:///backup", End: l.prefix.getStitchedLedger()}}, nil)
+	l.prefix.Floor.Ledger = 100
+	l.prefix.Clones.SetSources([]protocol.CloneSource{{URL: "file:///backup", End: l.prefix.GetStitchedLedger()}}, nil)
 	if actual := l.selectMirrors(mirrors); l.needsClone() || len(actual) != 2 {
 		t.Errorf("before the release: expected both mirrors and needsClone false, actual %+v and %t", actual, l.needsClone())
 	}
-	l.prefix.clones.SetSources(nil, nil)
+	l.prefix.Clones.SetSources(nil, nil)
 	if actual := l.selectMirrors(mirrors); !slices.Equal(actual, mirrors[:1]) {
 		t.Errorf("after the release: expected %+v, actual %+v", mirrors[:1], actual)
-	}
-}
-
-func TestOnlyInputThatCanPassTheNextLedgerCountsAsAChangeOfSources(t *testing.T) {
-	complete := cloneInput{end: 900, hasDigests: true}
-	for name, test := range map[string]struct {
-		previous, current cloneInput
-		expected          bool
-	}{
-		"no source":              {cloneInput{}, complete, true},
-		"no digests":             {cloneInput{end: 900}, complete, true},
-		"next ledger":            {cloneInput{end: 705}, cloneInput{end: 706}, true},
-		"whole checkpoint":       {cloneInput{end: 720}, cloneInput{end: 767}, true},
-		"only committed ledgers": {cloneInput{end: 511}, cloneInput{end: 575}, true},
-		"still too short":        {cloneInput{}, cloneInput{end: 511, hasDigests: true}, false},
-		"source has grown":       {cloneInput{end: 767, hasDigests: true}, complete, false},
-		"within the committed":   {cloneInput{end: 575}, cloneInput{end: 705}, false},
-	} {
-		if actual := test.current.extends(test.previous, 512, 706); actual != test.expected {
-			t.Errorf("%s: expected %t, actual %t", name, test.expected, actual)
-		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package coordinator is the role that schedules workers, stitches receipts and
-// reports the watermark. It carries no bulk data. The decisions are made by the
-// pure packages trust, scheduler, inventory and stitcher; this package connects
-// them to sessions, to the record of package consensus, and to package replication.
+// reports the watermark. It carries no bulk data. Its subpackages make the decisions
+// and hold no lock of the leader. This package owns that lock, passes values between
+// them, and connects them to the network, to package consensus and to package replication.
 package coordinator
 
 import (
@@ -127,19 +127,19 @@ func runServer(parent context.Context, options Options) error {
 	return context.Cause(ctx)
 }
 
-// runLeaderships leads whenever this coordinator has the term, and follows the leader's receipts otherwise.
+// runLeaderships leads whenever this coordinator has the term, and is a standby otherwise.
 func (s *server) runLeaderships(ctx context.Context) {
-	stopFollowing := s.startFollowing(ctx)
+	stopStandby := s.startStandby(ctx)
 	s.member.Lead(ctx, func(termContext context.Context, term *consensus.Term) {
-		stopFollowing()
+		stopStandby()
 		s.leadTerm(termContext, term)
-		stopFollowing = s.startFollowing(ctx)
+		stopStandby = s.startStandby(ctx)
 	})
-	stopFollowing()
+	stopStandby()
 }
 
-// startFollowing returns a function that does not wait, since the replica's disk may block.
-func (s *server) startFollowing(ctx context.Context) (stop func()) {
+// startStandby copies the receipts of the leader. It returns a function that does not wait, since the replica's disk may block.
+func (s *server) startStandby(ctx context.Context) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	if others := s.options.listOtherCoordinators(); len(others) > 0 {
 		go func() {
@@ -215,9 +215,9 @@ func (s *server) newHandler() http.Handler {
 	s.relays.RegisterHandler(mux)
 	transport.HandleAwaitLeadership(mux, s.awaitLeadership)
 	transport.HandleCall(mux, protocol.RemoveLostProcedure, s.removeLostMember)
-	handleSession(s, mux, protocol.WorkerSessionProcedure, func(l *leader) workerSessionFunc { return l.workers.runSession })
-	handleSession(s, mux, protocol.StoreSessionProcedure, func(l *leader) storeSessionFunc { return l.stores.runSession })
-	handleSession(s, mux, replication.SessionProcedure, func(l *leader) replicaSessionFunc { return l.replicas.runSession })
+	handleSession(s, mux, protocol.WorkerSessionProcedure, func(l *leader) workerSessionFunc { return l.runWorkerSession })
+	handleSession(s, mux, protocol.StoreSessionProcedure, func(l *leader) storeSessionFunc { return l.runStoreSession })
+	handleSession(s, mux, replication.SessionProcedure, func(l *leader) replicaSessionFunc { return l.runReplicaSession })
 	handleCall(s, mux, protocol.GetWatermarkProcedure, (*leader).getWatermark)
 	handleCall(s, mux, protocol.GetStatusProcedure, (*leader).getStatus)
 	handleCall(s, mux, protocol.AdministerProcedure, (*leader).administer)

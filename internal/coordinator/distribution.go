@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -24,26 +23,13 @@ func (l *leader) updateSettings(now time.Time) {
 	// a plan of the replica groups, and a message to every worker that stops its uploads to the other stores.
 	var storeList []protocol.StoreInfo
 	if l.isWorking {
-		storeList = l.prefix.table.ListStores()
+		storeList = l.prefix.Table.ListStores()
 	}
-	if l.distribute(settings, storeList) {
-		l.stores.wakeSessions()
-		l.workers.wakeSessions()
+	if l.distribution.Update(settings, storeList) {
+		l.stores.Distribute(l.distribution)
+		l.workers.Distribute(l.distribution)
 	}
-	l.shareBandwidth(now)
-}
-
-// shareBandwidth divides the sources' caps among the connected processes.
-func (l *leader) shareBandwidth(now time.Time) {
-	if !sourceuse.HasCaps(l.settings) {
-		return
+	if current := l.distribution.Settings; sourceuse.HasCaps(current) {
+		l.sourceUse.DivideCaps(now, current, l.workers.ListFetchers(), l.stores.ListFetchers())
 	}
-	var workers, stores []*sourceuse.Fetcher
-	for _, name := range slices.Sorted(maps.Keys(l.workers.sessions)) {
-		workers = append(workers, &l.workers.sessions[name].fetcher)
-	}
-	for _, name := range slices.Sorted(maps.Keys(l.stores.sessions)) {
-		stores = append(stores, &l.stores.sessions[name].fetcher)
-	}
-	l.sourceUse.DivideCaps(now, l.settings, workers, stores)
 }

@@ -113,14 +113,3 @@ func TestAddedStoreThatCannotWriteIsNamedAndStopsNothing(t *testing.T) {
 		added.waitForWatermark(63)
 	})
 }
-
-func TestDefaultStoreTimeoutIsTheTimeOfACopy(t *testing.T) {
-	stores := newStoreSet(newHub(testIdentity, new(protocol.Record)), "", newPrefix(testSegmentSize, nil))
-	store := &member{Store: stores.prefix.table.AddStore(protocol.Member{Name: "a"})}
-	for storedBytes, expected := range map[uint64]time.Duration{1e9: time.Minute, 60e9: 10 * time.Minute, 4e12: time.Hour} {
-		store.StoredBytes = storedBytes
-		if actual := stores.getDefaultTimeout(store); actual != expected {
-			t.Errorf("%d bytes: expected %v, actual %v", storedBytes, expected, actual)
-		}
-	}
-}

@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgersync/internal/coordinator/chaintest"
+	"ledgersync/internal/coordinator/prefix"
+	"ledgersync/internal/coordinator/problemlog"
 	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/platform/dial"
 	"ledgersync/internal/platform/memnet"
@@ -346,4 +348,13 @@ func requireRefusal(t *testing.T, done <-chan struct{}, stop func() error, text 
 	if refusal, ok := errors.AsType[*transport.RefusedError](stop()); !ok || !strings.Contains(refusal.Reason, text) {
 		t.Fatalf("expected a refusal with %q, actual %v", text, stop())
 	}
+}
+
+func newTestPrefix(t *testing.T, size chain.SegmentSize) *prefix.Prefix {
+	t.Helper()
+	p, err := prefix.New(prefix.Options{Size: size, HasMeta: true, Problems: new(problemlog.Log)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
 }

@@ -36,12 +36,12 @@ func completeIdentity(identity protocol.Identity, passphrase string, size chain.
 
 // isIdentityFound reports whether the identity is complete, and has the segment size with which this leadership was built.
 func (l *leader) isIdentityFound() bool {
-	return l.identity.Passphrase != "" && l.identity.SegmentSize == l.prefix.size
+	return l.identity.Passphrase != "" && l.identity.SegmentSize == l.prefix.Size
 }
 
 // updateIdentity searches for what the record, the configuration and the stores have not given.
 func (l *leader) updateIdentity() error {
-	if err := l.survey.GetIntervalError(); err != nil && l.prefix.floor.Ledger == 0 {
+	if err := l.survey.GetIntervalError(); err != nil && l.prefix.Floor.Ledger == 0 {
 		return &ConfigurationError{err}
 	}
 	// A store that has lost only its record still knows the identity.
@@ -80,9 +80,7 @@ func (l *leader) updateIdentity() error {
 // updateSearch starts the search if it does not run, and gives it the present sources.
 func (l *leader) updateSearch() discovery.Outcome {
 	input := discovery.Input{Settings: l.nodeSettings}
-	for _, session := range l.stores.sessions {
-		input.StoreAddresses = append(input.StoreAddresses, session.address.Address)
-	}
+	input.StoreAddresses = l.stores.ListAddresses()
 	input.VerifiedCheckpoint = l.survey.FindTrustedCheckpoint()
 	if l.search == nil {
 		options := &l.options
@@ -94,3 +92,6 @@ func (l *leader) updateSearch() discovery.Outcome {
 	}
 	return l.search.Update(input)
 }
+
+// hasIdentity reports whether the identity is committed.
+func (l *leader) hasIdentity() bool { return l.record.Identity != protocol.Identity{} }

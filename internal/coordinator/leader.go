@@ -3,25 +3,27 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"slices"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/consensus"
-	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/condition"
 	"ledgersync/internal/coordinator/discovery"
 	"ledgersync/internal/coordinator/networktip"
-	"ledgersync/internal/coordinator/nodesettings"
+	"ledgersync/internal/coordinator/prefix"
 	"ledgersync/internal/coordinator/problemlog"
 	"ledgersync/internal/coordinator/progress"
+	"ledgersync/internal/coordinator/replicaset"
 	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/coordinator/session"
 	"ledgersync/internal/coordinator/sourceuse"
+	"ledgersync/internal/coordinator/storeset"
 	"ledgersync/internal/coordinator/timers"
+	"ledgersync/internal/coordinator/workerset"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/wait"
-	"ledgersync/internal/replication"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -33,23 +35,33 @@ const (
 )
 
 // leader is one leadership. Its parts own their state, and step passes data between them.
-// hub.mutex guards every part but network, which has its own.
+// Only this package takes mutex, and it does so around every call of a part but network, which has its own.
 type leader struct {
 	*server
-	*hub
-	term        *consensus.Term
-	termContext context.Context
-	background  sync.WaitGroup
-	wakeCommits wait.Signal
+	term                  *consensus.Term
+	termContext           context.Context
+	background            sync.WaitGroup
+	ctx                   context.Context
+	end                   context.CancelCauseFunc
+	logger                *slog.Logger
+	startTime             time.Time
+	wakeStep, wakeCommits wait.Signal
 	// isNewNode is true if the record had no identity at the start.
 	isNewNode bool
-	// isFirstOfProcess is true for the process's first leadership, and followsOtherLeader if another coordinator has led during its life.
-	isFirstOfProcess, followsOtherLeader bool
+	// isFirstOfProcess is true for the process's first leadership, and isAfterFailover if another coordinator has led during its life.
+	isFirstOfProcess, isAfterFailover bool
 
-	prefix   *prefix
-	stores   *storeSet
-	replicas *replicaSet
-	workers  *workerSet
+	mutex sync.Mutex
+	// record is the last committed one that the leadership has adopted.
+	record *protocol.Record
+	// identity has no passphrase or no segment size until a store or the search has given it.
+	identity     protocol.Identity
+	distribution session.Distribution
+
+	prefix   *prefix.Prefix
+	stores   *storeset.Set
+	replicas *replicaset.Set
+	workers  *workerset.Set
 	network  *networktip.Monitor // nil without a trusted network
 	// search is nil unless a new node lacks a part of its identity. identityFailure is from its last outcome.
 	search          *discovery.Search
@@ -70,12 +82,19 @@ type leader struct {
 	working   chan struct{}
 	// shortageTime is when the present shortage of stores or workers began, or zero.
 	shortageTime time.Time
+	// digestRequestTime is when the stores were last asked for the running digest that completes the content digest.
+	digestRequestTime time.Time
 	// settlingTime is when protocol.Record.Stitched was last proposed.
 	settlingTime time.Time
 	// inputEstimate is set in background, once isSizingInput is true, if the mirrors state their sizes.
 	inputEstimate atomic.Pointer[scheduler.Estimate]
 	isSizingInput bool
+	// refutedSampleCount is the number of the survey's samples that the scheduler's estimate omits.
+	refutedSampleCount int
 
+	problems  problemlog.Log
+	sourceUse sourceuse.Meter
+	waits     progress.WaitMeter
 	clone     cloneState
 	condition condition.Tracker
 	progress  progress.Meter
@@ -96,58 +115,38 @@ func newLeader(ctx context.Context, s *server, term *consensus.Term) (*leader, e
 	record = s.getRecord()
 	l := &leader{
 		server: s, term: term, termContext: ctx, wakeCommits: wait.NewSignal(), isFirstOfProcess: !s.hasLed,
+		logger: slog.Default(), wakeStep: wait.NewSignal(), record: record,
 		isNewNode: record.Identity == protocol.Identity{}, reportable: make(chan struct{}), working: make(chan struct{}),
 	}
 	s.stateMutex.Lock()
-	l.followsOtherLeader = s.hasSeenOtherLeader
+	l.isAfterFailover = s.hasSeenOtherLeader
 	s.stateMutex.Unlock()
 	if l.isNewNode {
 		identity = cmp.Or(s.restart.identity, identity)
 	}
-	l.hub = newHub(identity, record)
-	l.prefix = newPrefix(cmp.Or(identity.SegmentSize, s.options.SourceSegmentSize, chain.DefaultSegmentSize), &l.problems)
-	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(identity))
-	l.prefix.digestCheck.expected = s.options.ContentDigest
-	l.prefix.trustedHashes.anchors = s.options.TrustedHashes
-	if err := l.prefix.anchors.Add(s.options.TrustedHashes...); err != nil {
+	l.identity = identity
+	l.prefix, err = prefix.New(prefix.Options{
+		Size: cmp.Or(identity.SegmentSize, s.options.SourceSegmentSize, chain.DefaultSegmentSize), HasMeta: hasMeta(identity),
+		TrustedHashes: s.options.TrustedHashes, ContentDigest: s.options.ContentDigest, Problems: &l.problems,
+	})
+	if err != nil {
 		return nil, err
 	}
-	l.stores = newStoreSet(l.hub, s.options.NodeID, l.prefix)
+	sessionOutputs := session.Outputs{Logger: l.logger, Problems: &l.problems, SourceUse: &l.sourceUse, Waits: &l.waits, WakeStep: l.wakeStep}
+	l.stores = storeset.New(l.prefix, sessionOutputs, record)
 	if err := l.restoreContents(ctx); err != nil {
 		return nil, err
 	}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.startTime = time.Now()
-	l.workers = newWorkerSet(l.hub, l.prefix, s.options.Workers, l.options.getRemoteLevel())
+	l.workers = workerset.New(l.prefix, sessionOutputs, workerset.Options{
+		StartTime: l.startTime, ExpectedCount: s.options.Workers, RemoteLevel: s.options.getRemoteLevel(),
+		HasMeta: hasMeta(identity), HasWholeCheckpoints: !engine.ComputesState(identity.Engine),
+	})
 	l.updateReplicas()
-	l.stores.updateRoles(l.startTime)
+	l.stores.Start(l.startTime)
 	l.logger.Info("leading", "epoch", term.Epoch, "watermark", l.record.Watermark.Ledger)
 	return l, nil
-}
-
-// restoreContents loads the anchors, the receipts and the summary of this coordinator's replica.
-func (l *leader) restoreContents(ctx context.Context) error {
-	contents := l.replica.GetContents()
-	anchors, err := l.selectValidAnchors(ctx, contents.Anchors)
-	if err != nil {
-		return err
-	}
-	l.replicas = newReplicaSet(l.hub, replication.NewSource(l.term.Epoch, l.record.Anchors.Revision, contents.Summary, l))
-	l.replicas.coordinatorNames[l.options.Address] = l.options.Name
-	for _, batch := range anchors {
-		if err := l.prefix.anchors.Add(batch...); err != nil {
-			return newMismatchError(err)
-		}
-		l.replicas.source.AddAnchors(batch)
-	}
-	if err := l.updateRecord(); err != nil {
-		return err
-	}
-	if err := l.extendReceipts(contents.Receipts); err != nil {
-		return newMismatchError(err)
-	}
-	l.RestoreSummary(contents.Summary)
-	return nil
 }
 
 // run leads until the term or the leadership ends.
@@ -169,197 +168,6 @@ func (l *leader) run() error {
 		case <-l.wakeStep:
 		}
 	}
-}
-
-// startOwnReplica keeps this coordinator's replica current. stop saves the last summary there.
-func (l *leader) startOwnReplica() (stop func()) {
-	stopping, done := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(done)
-		l.replicas.writeOwnReplica(l.options.Name, l.replica, stopping)
-	}()
-	return func() {
-		l.mutex.Lock()
-		l.saveSummary()
-		l.mutex.Unlock()
-		close(stopping)
-		select {
-		case <-done:
-		case <-time.After(timers.ReplyTimeout):
-		}
-	}
-}
-
-// runStep runs one step, unless the leadership has ended, and returns its duration.
-func (l *leader) runStep() time.Duration {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.ctx.Err() != nil {
-		return 0
-	}
-	now := time.Now()
-	if err := l.step(now); err != nil {
-		l.end(err)
-	}
-	l.metrics.stepSeconds.Observe(time.Since(now).Seconds())
-	return time.Since(now)
-}
-
-// step advances every part and queues the resulting messages. An error ends the leadership.
-func (l *leader) step(now time.Time) error {
-	if err := l.updateRecord(); err != nil {
-		return err
-	}
-	if err := cmp.Or(l.updateNodeSettings(), l.updateTip(now), l.updateIdentity(), l.updatePrefix(now)); err != nil {
-		return err
-	}
-	l.stores.updateMembers(now, l.nodeSettings.StoreTimeout)
-	l.updateWorking(now)
-	l.updateReported()
-	l.updateSettings(now)
-	if l.isWorking && l.hasIdentity() {
-		l.prefix.table.KeepSurplus(!l.areSettingsCommitted())
-		l.stores.executeRepairs(now, l.listUploads(now), l.workers.isScheduling && !l.condition.HasWork)
-		if err := l.scheduleWorkers(now); err != nil {
-			return err
-		}
-	}
-	if l.isWorking && l.areSettingsCommitted() {
-		l.stores.updateDrains()
-	}
-	l.updateCondition(now)
-	if l.isReportable {
-		l.stores.setCondition(l.buildWatermarkReply(now))
-	}
-	l.updateReplicas()
-	l.updateSummary(now)
-	l.wakeCommits.Notify()
-	return l.checkReachability(now)
-}
-
-func (l *leader) updateWorking(now time.Time) {
-	if l.isWorking {
-		return
-	}
-	hasSummary := l.summary.restored.Version != replication.Version{}
-	if l.stores.isSettled(now) && l.replicas.isSettled(now, len(l.stores.members), hasSummary) {
-		l.isWorking = true
-		close(l.working)
-	}
-}
-
-// updateNodeSettings adopts the record's settings, and follows a change of the network.
-func (l *leader) updateNodeSettings() (err error) {
-	l.nodeSettings = l.record.Settings
-	if !l.areSettingsCommitted() {
-		l.nodeSettings.Replicas = l.estimateReplicas()
-	}
-	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)
-	if l.network != nil && !slices.Equal(l.network.Urls, l.nodeSettings.NetworkURLs) {
-		l.network.Stop()
-		l.network = nil
-		l.tip = networktip.View{}
-	}
-	if l.network == nil && len(l.nodeSettings.NetworkURLs) > 0 {
-		l.network, err = networktip.StartMonitor(l.ctx, &l.background, l.relays, l.nodeSettings.NetworkURLs, l.identity.Passphrase, l.wakeStep)
-	}
-	if err != nil {
-		return &ConfigurationError{err}
-	}
-	return nil
-}
-
-// estimateReplicas is for a migrated node without that setting. It counts the copies, since a lower configured count would delete some.
-func (l *leader) estimateReplicas() int {
-	return max(cmp.Or(l.options.Replicas, nodesettings.GetDefaultReplicas(l.record)),
-		l.prefix.table.EstimateReplicas(l.record.Watermark.Ledger))
-}
-
-// areSettingsCommitted is false while the node may have more replicas than this leader knows.
-func (l *leader) areSettingsCommitted() bool { return l.record.Settings.Replicas > 0 }
-
-// updateTip passes the latest view of the network to the scheduler.
-func (l *leader) updateTip(now time.Time) error {
-	isFollowing := l.network != nil && l.anchorTip(now)
-	l.workers.scheduler.SetFollowing(isFollowing)
-	l.workers.scheduler.SetNetworkDown(isFollowing && now.Sub(cmp.Or(l.tip.AnswerTime, l.startTime)) > l.tip.GetDownDelay())
-	if engine.ComputesState(l.identity.Engine) {
-		l.workers.scheduler.SetTip(l.tip.Latest.Ledger)
-	}
-	return l.checkTrust(now)
-}
-
-// updatePrefix stitches the stores' segments.
-func (l *leader) updatePrefix(now time.Time) error {
-	if err := l.prefix.stitchSegments(now, l.workers.scheduler); err != nil {
-		return err
-	}
-	if l.prefix.isStitchingDue {
-		l.wakeStep.Notify()
-	}
-	if err := l.prefix.checkTrustedHashes(l.options.TrustedHashes); err != nil {
-		return err
-	}
-	l.workers.anchorConflict = cmp.Or(l.workers.anchorConflict, l.prefix.trustedHashes.conflict)
-	l.stores.requestLedgerReads(now)
-	l.stores.requestRowChecks(now)
-	return cmp.Or(l.checkTargetIsSyncable(), l.checkContentDigest(now))
-}
-
-func (l *leader) updateReported() {
-	// Without an identity, status is held back until it can name the cause.
-	isReportable := l.isWorking && (l.hasIdentity() || l.identityFailure.Err != nil)
-	if isReportable && l.record.Watermark != l.reported {
-		l.reported = l.record.Watermark
-		l.prefix.table.SetReported(l.reported.Ledger)
-	}
-	switch {
-	case isReportable && !l.isReportable:
-		close(l.reportable)
-		l.logger.Info("ready", "epoch", l.term.Epoch, "watermark", l.reported.Ledger)
-	case !isReportable && l.isReportable:
-		l.reportable = make(chan struct{})
-	}
-	l.isReportable = isReportable
-}
-
-// scheduleWorkers runs the scheduler once it knows the chain and the running leases.
-func (l *leader) scheduleWorkers(now time.Time) error {
-	if !l.workers.isScheduling {
-		isAdopting := !l.isNewNode && l.workers.isAdopting(now, !l.followsOtherLeader)
-		awaitsTip := l.network != nil && !l.tip.WasPolled
-		if isAdopting || awaitsTip || !l.survey.IsDone() {
-			return nil
-		}
-		l.workers.startScheduling(l.survey.GetEstimate(), l.survey.FindVerifiedCheckpoint(l.prefix.anchors))
-	}
-	var heldThrough chain.Sequence
-	if l.prefix.table.HasUnknownStore() {
-		heldThrough = l.prefix.floor.Ledger
-	} else {
-		l.prefix.anchorFloor()
-	}
-	if err := l.updateClone(now, heldThrough); err != nil {
-		return err
-	}
-	l.workers.reviseEstimate(l.survey)
-	l.workers.scheduler.SetMirrorCap(now, sourceuse.SumBandwidthCaps(l.settings.Mirrors), l.sourceUse.SumMirrorBytes())
-	l.workers.scheduler.SetCloning(l.clone.isActive)
-	l.workers.schedule(now, heldThrough, l.prefix.stitcher)
-	return nil
-}
-
-// getTarget returns the ledger that the node is syncing to.
-func (l *leader) getTarget() chain.Sequence {
-	return max(l.findLastSyncable(max(l.prefix.anchors.GetHighest(), l.tip.Latest.Ledger)), l.reported.Ledger, l.options.ContentDigest.Ledger)
-}
-
-// findLastSyncable returns the highest ledger up to limit at which the engine can end a segment.
-func (l *leader) findLastSyncable(limit chain.Sequence) chain.Sequence {
-	if engine.ComputesState(l.identity.Engine) {
-		return limit
-	}
-	return limit.LastCheckpoint()
 }
 
 func isClosed(channel <-chan struct{}) bool {

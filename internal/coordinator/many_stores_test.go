@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/coordinator/cloning"
-	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/session"
+	"ledgersync/internal/coordinator/storeset"
 	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -27,14 +27,14 @@ func TestReceiptsStayOnAFewStoresAndOutliveTheCoordinator(t *testing.T) {
 		n.waitForWatermark(receipts[2].Range.Last)
 		time.Sleep(lateDuration)
 		holders := listReceiptHolders(stores, len(receipts))
-		if len(holders) != receiverStoreCount {
-			t.Fatalf("stores with the receipts: expected %d, actual %d", receiverStoreCount, len(holders))
+		if len(holders) != session.ReceiverStoreCount {
+			t.Fatalf("stores with the receipts: expected %d, actual %d", session.ReceiverStoreCount, len(holders))
 		}
 
 		stopStores(holders[0], holders[1])
 		time.Sleep(lateDuration)
-		if actual := len(listReceiptHolders(stores, len(receipts))); actual != receiverStoreCount+2 {
-			t.Fatalf("stores with the receipts after two have stopped: expected %d, actual %d", receiverStoreCount+2, actual)
+		if actual := len(listReceiptHolders(stores, len(receipts))); actual != session.ReceiverStoreCount+2 {
+			t.Fatalf("stores with the receipts after two have stopped: expected %d, actual %d", session.ReceiverStoreCount+2, actual)
 		}
 
 		// With the segments lost too, only a replica has their receipts.
@@ -55,8 +55,8 @@ func listDigests(store *fakeStore) (digests []chain.Hash) {
 
 func TestLongBacklogOfDigestsIsSentToAFewStores(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		const count = 3 * maxDirectDigests
-		n, stores := newTestNode(t, receiverStoreCount+3)
+		const count = 3 * storeset.MaxDirectDigests
+		n, stores := newTestNode(t, session.ReceiverStoreCount+3)
 		time.Sleep(lateDuration) // Once all are connected, the receivers are the first by name.
 		receipts := listReceipts(0, count)
 		upload(receipts[:count], stores[0], stores[1])
@@ -75,7 +75,7 @@ func TestLongBacklogOfDigestsIsSentToAFewStores(t *testing.T) {
 		n.waitForWatermark(receipts[count].Range.Last)
 		time.Sleep(lateDuration)
 		expected = listDigests(stores[0])
-		for index, expectedCount := range []int{count + 1, maxDirectDigests, maxDirectDigests} {
+		for index, expectedCount := range []int{count + 1, storeset.MaxDirectDigests, storeset.MaxDirectDigests} {
 			if actual := listDigests(others[index]); !slices.Equal(actual, expected[:expectedCount]) {
 				t.Errorf("store %d: expected the first %d stitched digests, actual %d digests", index, expectedCount, len(actual))
 			}
@@ -91,14 +91,14 @@ func TestLongBacklogOfDigestsIsSentToAFewStores(t *testing.T) {
 
 func TestWatermarkWaitsUntilOneStoreHasItsDigests(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		n, stores := newTestNode(t, 2*receiverStoreCount+1)
+		n, stores := newTestNode(t, 2*session.ReceiverStoreCount+1)
 		time.Sleep(lateDuration)
 		// With equal digests, the receivers are the first by name.
-		receivers := stores[:receiverStoreCount]
+		receivers := stores[:session.ReceiverStoreCount]
 		for _, store := range receivers {
 			store.update(func() { store.ignoresPrepare = true })
 		}
-		receipts := listReceipts(0, 3*maxDirectDigests)
+		receipts := listReceipts(0, 3*storeset.MaxDirectDigests)
 		upload(receipts, stores[0], stores[1])
 		time.Sleep(lateDuration)
 		if record := stores[0].getRecord(); record.Stitched.Ledger == 0 || record.Watermark.Ledger != 0 {
@@ -110,8 +110,7 @@ func TestWatermarkWaitsUntilOneStoreHasItsDigests(t *testing.T) {
 }
 
 func TestHistoryIsSettledInFewerCommitsOnManyStores(t *testing.T) {
-	l := &leader{server: new(server), hub: &hub{record: new(protocol.Record)}, stores: &storeSet{members: map[string]*member{}}}
-	l.prefix = newPrefix(testSegmentSize, &l.problems)
+	l := &leader{server: new(server), record: new(protocol.Record), prefix: newTestPrefix(t, testSegmentSize)}
 	const target = 10_000_000
 	l.options.ContentDigest.Ledger = target
 	l.settlingTime = time.Now()
@@ -128,46 +127,10 @@ func TestHistoryIsSettledInFewerCommitsOnManyStores(t *testing.T) {
 		{48, target - 1, target - 2, 0, true},
 		{48, target / 2, 0, 0, true},
 	} {
-		clear(l.stores.members)
-		for index := range test.storeCount {
-			l.stores.members[FormatName(index)] = nil
-		}
-		l.prefix.floor.Ledger = test.floor
+		l.prefix.Floor.Ledger = test.floor
 		l.record.Stitched.Ledger = test.settled
-		if actual := l.isSettlingDue(l.settlingTime.Add(test.elapsed)); actual != test.isDue {
+		if actual := l.isSettlingDue(l.settlingTime.Add(test.elapsed), test.storeCount); actual != test.isDue {
 			t.Errorf("%+v: actual %v", test, actual)
-		}
-	}
-}
-
-func TestPrefixChecksumEqualsThatOfAllItsDigests(t *testing.T) {
-	var digests []chain.Hash
-	for index := range 10 {
-		digests = append(digests, chain.Hash{byte(index + 1), 7: byte(index * index)})
-	}
-	var cached prefixChecksum
-	for _, test := range []struct{ length, count int }{{10, 7}, {10, 9}, {10, 2}, {10, 10}, {4, 3}, {10, 0}} {
-		expected := chain.ComputeDigestChecksum(digests[:test.count])
-		if actual := cached.computeChecksum(digests[:test.length], test.count); actual != expected {
-			t.Errorf("%+v: expected %x, actual %x", test, expected, actual)
-		}
-	}
-}
-
-func TestOneStepStitchesALimitedNumberOfRanges(t *testing.T) {
-	h := newHub(testIdentity, new(protocol.Record))
-	p := newPrefix(testSegmentSize, &h.problems)
-	p.clones = cloning.New(p.size, p.anchors, chain.Anchor{}, false)
-	replays := newWorkerSet(h, p, 0, 0).scheduler
-	store := p.table.AddStore(protocol.Member{Name: "store"})
-	p.table.SetCondition(store, inventory.Connected)
-	for _, receipt := range listReceipts(0, maxStitchedRanges+9) {
-		p.addCopy(time.Now(), store, protocol.SegmentChange{Receipt: receipt})
-	}
-	for _, expected := range []int{maxStitchedRanges, maxStitchedRanges + 10} {
-		requireNoError(t, p.stitchSegments(time.Now(), replays))
-		if actual := p.size.Index(p.floor.Ledger + 1); actual != expected {
-			t.Fatalf("stitched ranges: expected %d, actual %d", expected, actual)
 		}
 	}
 }

@@ -19,17 +19,16 @@ func (l *leader) updateCondition(now time.Time) {
 	c, workers := &l.condition, l.workers
 	input := condition.Input{
 		Settings: &l.nodeSettings, Reported: l.reported.Ledger, Target: l.getTarget(),
-		VerifiedCheckpoint: workers.verifiedCheckpoint, Blocks: workers.scheduler.ListBlocks(),
-		IsTipKnown: l.network == nil || l.tip.DescribeDoubt(now) == "", IsScheduling: workers.isScheduling,
-		IsRepairing: len(l.prefix.listUnavailableRanges(l.reported.Ledger, 1)) > 0, HasOnlyBackups: l.hasOnlyBackups(),
+		VerifiedCheckpoint: workers.VerifiedCheckpoint, Blocks: workers.Scheduler.ListBlocks(),
+		IsTipKnown: l.network == nil || l.tip.DescribeDoubt(now) == "", IsScheduling: workers.IsScheduling,
+		IsRepairing: len(l.prefix.ListUnavailableRanges(l.reported.Ledger, 1)) > 0, HasOnlyBackups: l.distribution.HasOnlyBackups(),
 		HasNetwork: l.network != nil,
 	}
-	if !engine.ComputesState(l.identity.Engine) {
-		input.HasWholeCheckpoints = true
-	}
-	input.AwaitsSource, input.HasBlocks = l.awaitsCloneSources(now), workers.scheduler.HasBlocks()
-	input.Blocks = append(l.prefix.digestCheck.listBlocks(l.prefix.floor.Ledger), input.Blocks...)
-	input.IsUnproven = l.prefix.digestCheck.holdsBack(l.reported.Ledger)
+	input.HasWholeCheckpoints = !engine.ComputesState(l.identity.Engine)
+	input.AwaitsSource = l.awaitsCloneSources(now)
+	input.HasBlocks = workers.Scheduler.HasBlocks()
+	input.Blocks = append(l.prefix.ListBlocks(), input.Blocks...)
+	input.IsUnproven = l.prefix.IsUnproven(l.reported.Ledger)
 	search := l.identityFailure
 	if search.Block != nil {
 		input.Blocks, input.VerifiedCheckpoint = []scheduler.BlockedRange{*search.Block}, search.Block.File.VerifiedCheckpoint
@@ -37,8 +36,8 @@ func (l *leader) updateCondition(now time.Time) {
 	}
 	previous := c.State
 	if c.Update(now, &input); c.State != previous || l.progress.IsDue(now) {
-		c.HasWork = search.Block == nil && (!workers.isScheduling || workers.scheduler.HasWork(now))
-		workers.releaseWorkers(!c.HasWork && (c.State == protocol.StateSynced || c.State == protocol.StateHalted))
+		c.HasWork = search.Block == nil && (!workers.IsScheduling || workers.Scheduler.HasWork(now))
+		workers.ReleaseWorkers(!c.HasWork && (c.State == protocol.StateSynced || c.State == protocol.StateHalted))
 		if l.updateAbsences(now); l.isReportable && l.isWorking {
 			l.updateDerivedProblems(now, l.nodeSettings.Mirrors)
 		}
@@ -51,9 +50,9 @@ func (l *leader) updateCondition(now time.Time) {
 
 func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 	m, workers := &l.progress, l.workers
-	m.MeasureRates(now, &l.sourceUse, &l.waits, workers.clonedBytes)
-	m.LedgersCommitted, m.Fraction = workers.scheduler.MeasureCommitted(target)
-	if !workers.isScheduling {
+	m.MeasureRates(now, &l.sourceUse, &l.waits, workers.ClonedBytes)
+	m.LedgersCommitted, m.Fraction = workers.Scheduler.MeasureCommitted(target)
+	if !workers.IsScheduling {
 		m.Fraction = cmp.Or(l.summary.restored.CommittedFraction, m.Fraction) // The survey has yet to weigh the ledgers.
 		return
 	}
@@ -63,7 +62,7 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 		l.background.Go(func() { l.inputEstimate.Store(l.survey.MeasureInput(l.ctx)) })
 	}
 	m.Update(current)
-	if !current.HasWork || len(workers.sessions) == 0 {
+	if !current.HasWork || workers.CountConnected() == 0 {
 		return
 	}
 	m.Limit = l.waits.FindLimit(l.options.ReadThrough && !l.sourceUse.IsFetchedByStores(now))
@@ -83,12 +82,12 @@ func (l *leader) isCompetingForInput() bool {
 func (l *leader) takeMeasurement(now time.Time, target chain.Sequence) *progress.Measurement {
 	current := &progress.Measurement{
 		Time: now, Estimate: l.inputEstimate.Load(), Ledgers: float64(l.progress.LedgersCommitted),
-		InventoryCount: l.stores.inventoryCount, MirrorBytes: l.sourceUse.SumBytes() + l.workers.clonedBytes,
+		InventoryCount: l.stores.InventoryCount, MirrorBytes: l.sourceUse.SumBytes() + l.workers.ClonedBytes,
 		HasWork: l.condition.HasWork, IsOutage: l.findMirrorOutage(now, l.nodeSettings.Mirrors) != nil,
 	}
-	estimate := *cmp.Or(current.Estimate, &l.workers.estimate)
+	estimate := *cmp.Or(current.Estimate, &l.workers.Estimate)
 	current.Remaining = progress.Backlog{
-		Backlog: l.workers.scheduler.MeasureBacklog(now, estimate, target), ComputeShare: l.waits.GetComputeShare(),
+		Backlog: l.workers.Scheduler.MeasureBacklog(now, estimate, target), ComputeShare: l.waits.GetComputeShare(),
 	}
 	current.Work = estimate.GetWorkThrough(target) - current.Remaining.Work
 	return current
@@ -97,19 +96,19 @@ func (l *leader) takeMeasurement(now time.Time, target chain.Sequence) *progress
 // getCommittedFraction is countCommitted for the share of the work.
 // A new leader has the watermark before it has measured the stores' inventories.
 func (l *leader) getCommittedFraction(target chain.Sequence) float64 {
-	if restored := l.summary.restored.CommittedFraction; restored > 0 && !l.workers.isScheduling {
+	if restored := l.summary.restored.CommittedFraction; restored > 0 && !l.workers.IsScheduling {
 		return restored
 	}
-	if !l.prefix.unavailable.IsEmpty() {
+	if !l.prefix.IsAvailable() {
 		return l.progress.Fraction
 	}
-	estimate := &l.workers.estimate
+	estimate := &l.workers.Estimate
 	return max(l.progress.Fraction, estimate.GetWorkThrough(min(l.reported.Ledger, target))/max(estimate.GetWorkThrough(target), 1))
 }
 
 // countCommitted returns the committed ledgers. They are measured at intervals, in which the watermark may pass them.
 func (l *leader) countCommitted() uint64 {
-	if !l.prefix.unavailable.IsEmpty() {
+	if !l.prefix.IsAvailable() {
 		return l.progress.LedgersCommitted
 	}
 	return max(l.progress.LedgersCommitted, uint64(l.reported.Ledger))

@@ -1,16 +1,11 @@
 package coordinator
 
 import (
-	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"ledgersync/internal/coordinator/problemlog"
-	"ledgersync/internal/stellar/archive"
-	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -27,26 +22,6 @@ func TestAbsenceOfEveryWorkerIsAnErrorUntilOneConnects(t *testing.T) {
 		node.startWorker("worker", nil)
 		node.waitForStatus("the error ends", func(status *protocol.Status) bool { return len(status.Errors) == 0 })
 	})
-}
-
-func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
-	for _, file := range []protocol.FileFailure{
-		{Path: archive.GetCheckpointPath(archive.CategoryLedger, 127), Range: chain.Range{First: 64, Last: 127}}, {Path: archive.GetBucketPath(chain.Hash{1})},
-	} {
-		workers, now := newWorkerSet(newHub(testIdentity, new(protocol.Record)), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
-		workers.logger, workers.verifiedCheckpoint = slog.Default(), 511
-		workers.addBadSnapshotProblem(now, &protocol.LeaseResult{
-			Outcome: protocol.OutcomeBadSnapshot, LeaseProgress: protocol.LeaseProgress{Range: chain.Range{First: 128, Last: 255}}, File: &file,
-		})
-		now = now.Add(problemlog.MinDuration)
-		if present, _ := workers.problems.List(now); len(present) != 1 && file.Range.Last == 0 {
-			t.Errorf("%s: expected an error before the ledgers are stitched, actual %+v", file.Path, present)
-		}
-		workers.prefix.floor.Ledger = 191
-		if present, _ := workers.problems.List(now); len(present) > 0 {
-			t.Errorf("%s: expected no error, actual %+v", file.Path, present)
-		}
-	}
 }
 
 // hasErrorBesidesWorkerAbsence ignores the error that a node without workers reports after absenceDelay.
@@ -104,31 +79,4 @@ func TestFailingCopyWithAChangingMessageIsNotResolved(t *testing.T) {
 		upload(listReceipts(0, 0), stores[0])
 		node.requireUnresolvedError(protocol.PartyCluster, setReason)
 	})
-}
-
-func TestLocalErrorWithAChangingMessageIsOneErrorForEachWorker(t *testing.T) {
-	workers, now := newWorkerSet(newHub(testIdentity, new(protocol.Record)), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
-	workers.logger = slog.Default()
-	failLease := func(name string) {
-		(&workerSession{workers: workers, name: name}).logResult(
-			now,
-			&protocol.LeaseResult{Outcome: protocol.OutcomeLocalError, Message: name + now.String()},
-		)
-	}
-	requireCounts := func(expectedPresent, expectedResolved int) {
-		t.Helper()
-		if present, resolved := workers.problems.List(now); len(present) != expectedPresent || len(resolved) != expectedResolved {
-			t.Fatalf("expected %d present and %d resolved errors, actual %+v and %+v", expectedPresent, expectedResolved, present, resolved)
-		}
-	}
-	for range 5 {
-		now = now.Add(problemlog.MinDuration / 2)
-		failLease("first")
-		failLease("second")
-		requireCounts(2, 0)
-	}
-	now = now.Add(problemlog.MinDuration)
-	requireCounts(0, 2)
-	failLease("first")
-	requireCounts(1, 2)
 }

@@ -20,22 +20,22 @@ const (
 
 // buildProposal returns nil if the record is up to date.
 func (l *leader) buildProposal() *proposal.Proposal {
-	p := &proposal.Proposal{Watermark: l.stores.findPreparedWatermark()}
-	if !l.areSettingsCommitted() && !l.prefix.table.HasUnknownStore() {
+	p := &proposal.Proposal{Watermark: l.stores.FindPreparedWatermark()}
+	if !l.areSettingsCommitted() && !l.prefix.Table.HasUnknownStore() {
 		p.ReplicaCount = l.estimateReplicas()
 	}
-	p.DrainedStores, p.ResumedStores = l.stores.planRemovals()
+	p.DrainedStores, p.ResumedStores = l.stores.PlanRemovals()
 	if l.isWorking && l.isIdentityFound() && !l.hasIdentity() {
 		p.Identity = new(l.identity)
 	}
-	if floor := l.prefix.floor; floor.Ledger > l.getSettled().Ledger && l.isSettlingDue(time.Now()) {
+	if floor := l.prefix.Floor; floor.Ledger > l.getSettled().Ledger && l.isSettlingDue(time.Now(), l.stores.CountMembers()) {
 		l.settlingTime = time.Now()
 		p.Stitched = &floor
-		p.Tail = proposal.BuildTail(l.prefix.stitcher, floor.Ledger)
+		p.Tail = proposal.BuildTail(l.prefix.Stitcher, floor.Ledger)
 	}
-	p.Groups = l.stores.planGroupChange(time.Now())
+	p.Groups = l.stores.PlanGroupChange(time.Now())
 	if l.isWorking && l.areSettingsCommitted() {
-		p.ReplacedStores = l.stores.planReplacements()
+		p.ReplacedStores = l.stores.PlanReplacements()
 	}
 	if p.IsEmpty() {
 		return nil
@@ -45,9 +45,9 @@ func (l *leader) buildProposal() *proposal.Proposal {
 
 // isSettlingDue reports whether the next ledgers may be settled. Every member decodes and syncs each commit, so
 // history is settled in larger steps as the stores grow. Ledgers near the target never wait, nor does a full message of digests.
-func (l *leader) isSettlingDue(now time.Time) bool {
-	interval := min(time.Duration(len(l.stores.members))*settlingDelayPerStore, maxSettlingDelay)
-	floor := l.prefix.floor.Ledger
+func (l *leader) isSettlingDue(now time.Time, storeCount int) bool {
+	interval := min(time.Duration(storeCount)*settlingDelayPerStore, maxSettlingDelay)
+	floor := l.prefix.Floor.Ledger
 	isLarge := floor-l.getSettled().Ledger >= protocol.MaxBatchItems*chain.CheckpointLedgers
 	return isLarge || floor+condition.MaxArchiveLag >= l.getTarget() || now.Sub(l.settlingTime) >= interval
 }
@@ -87,22 +87,17 @@ func (l *leader) updateRecord() error {
 	}
 	l.record = record
 	status, _ := l.member.GetStatus() // It is at least as new as record.
-	l.stores.removedVoters = status.RemovedVoters
+	l.stores.SetRecord(record, status.RemovedVoters)
 	// A cold start can raise the watermark within a term.
-	if err := l.prefix.raiseFloor(l.getSettled()); err != nil {
-		return err
+	if err := l.prefix.RaiseFloor(l.getSettled()); err != nil {
+		return newRefusal("%v", err)
 	}
-	l.stores.addSettled(l.getSettled())
+	l.stores.AddSettled(l.getSettled())
 	return nil
 }
 
 // getSettled returns the end of the ledgers whose content the record has settled.
-func (h *hub) getSettled() chain.Watermark {
-	if h.record.Watermark.Ledger >= h.record.Stitched.Ledger {
-		return h.record.Watermark
-	}
-	return h.record.Stitched
-}
+func (l *leader) getSettled() chain.Watermark { return proposal.GetSettled(l.record) }
 
 func newMismatchError(cause error) error {
 	return newRefusal("the stored node does not match the configuration: %v", cause)

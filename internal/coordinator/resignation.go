@@ -15,7 +15,7 @@ const maxResignationDelay = 10 * time.Minute
 // checkReachability returns an error that ends the term if another coordinator should try to lead.
 func (l *leader) checkReachability(now time.Time) error {
 	shortage := l.describeShortage()
-	if shortage == "" && l.workers.isScheduling {
+	if shortage == "" && l.workers.IsScheduling {
 		l.resignationCount = 0
 	}
 	if status, _ := l.member.GetStatus(); shortage == "" || len(status.Coordinators) <= 1 {
@@ -35,24 +35,15 @@ func (l *leader) checkReachability(now time.Time) error {
 
 // describeShortage returns which absent processes keep the watermark from advancing, or "".
 func (l *leader) describeShortage() string {
-	connectedCount, memberCount := l.stores.countConnected(), len(l.stores.members)
+	connectedCount, memberCount := l.stores.CountConnected(), l.stores.CountMembers()
 	// An absent store matters if new segments cannot get their replicas, or if it may hold the only copies of stitched ones.
-	needsStores := connectedCount < l.nodeSettings.Replicas || !l.prefix.unavailable.IsEmpty()
+	needsStores := connectedCount < l.nodeSettings.Replicas || !l.prefix.IsAvailable()
 	if needsStores && connectedCount < memberCount {
 		return fmt.Sprintf("only %d of the %d stores have reached this leader", connectedCount, memberCount)
 	}
 	needsWorker := l.network != nil || l.condition.HasWork
-	if needsWorker && len(l.workers.sessions) == 0 {
+	if needsWorker && l.workers.CountConnected() == 0 {
 		return "no worker has reached this leader"
 	}
 	return ""
-}
-
-func (s *storeSet) countConnected() (count int) {
-	for name := range s.members {
-		if s.getSession(name) != nil {
-			count++
-		}
-	}
-	return count
 }

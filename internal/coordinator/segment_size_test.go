@@ -77,8 +77,8 @@ func TestRestoreWaitsForTheRepairOfItsManifest(t *testing.T) {
 func TestContradictedSegmentSizeIsNeverConfirmed(t *testing.T) {
 	identity := testIdentity
 	identity.SegmentSize = 0
-	l := &leader{server: &server{survey: new(survey.Survey)}, hub: newHub(identity, new(protocol.Record)), isWorking: true}
-	l.prefix = newPrefix(testSegmentSize, &l.problems)
+	l := &leader{server: &server{survey: new(survey.Survey)}, identity: identity, record: new(protocol.Record), isWorking: true}
+	l.prefix = newTestPrefix(t, testSegmentSize)
 	// The second size is that of a store which agrees with the assumption. Steps can still run after the leadership has ended.
 	for _, size := range []chain.SegmentSize{2 * testSegmentSize, testSegmentSize} {
 		l.identity = completeIdentity(l.identity, testIdentity.Passphrase, size)

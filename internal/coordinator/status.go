@@ -10,9 +10,13 @@ import (
 	"time"
 
 	"ledgersync/internal/consensus"
+	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/nodesettings"
+	"ledgersync/internal/coordinator/placement"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/buildinfo"
+	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -71,7 +75,7 @@ func (l *leader) awaitState(ctx context.Context, ready <-chan struct{}) error {
 func (l *leader) describeWait() string {
 	cause := "waiting for the stores to list their segments"
 	var absent []string
-	for _, store := range l.stores.listStatus() {
+	for _, store := range l.stores.ListStatus() {
 		if !store.Connected {
 			absent = append(absent, store.Name)
 		}
@@ -104,7 +108,7 @@ func (l *leader) buildWatermarkReply(now time.Time) *protocol.WatermarkReply {
 			reply.NotCurrent = fmt.Sprintf("state is %s, expected %s", reply.State, protocol.StateSynced)
 		}
 	}
-	if ranges := l.prefix.listUnavailableRanges(l.reported.Ledger, 1); len(ranges) > 0 {
+	if ranges := l.prefix.ListUnavailableRanges(l.reported.Ledger, 1); len(ranges) > 0 {
 		reply.NotCurrent = fmt.Sprintf("state is %s: no connected store has ledgers %s", protocol.StateRepairing, ranges[0])
 		reply.HasOnlyGap = !reply.Following || l.tip.DescribeDoubt(now) == ""
 	}
@@ -125,14 +129,14 @@ func (l *leader) buildStatus() *protocol.Status {
 	l.sourceUse.ApplyStats(l.getProcessName(), l.survey.GetPool().GetStats())
 	status := &protocol.Status{
 		State: l.condition.State, Watermark: l.reported.Ledger, Target: target, TipAgeSeconds: l.getTipAge(now).Seconds(),
-		UnavailableRanges: l.prefix.listUnavailableRanges(l.reported.Ledger, protocol.MaxStatusRanges),
+		UnavailableRanges: l.prefix.ListUnavailableRanges(l.reported.Ledger, protocol.MaxStatusRanges),
 		HeaderHash:        l.reported.Boundary.HeaderHash, StateHash: l.reported.Boundary.StateHash, ContentDigest: l.reported.ContentDigest,
 		Mirrors:    append(l.sourceUse.ListStatus(mirrors), l.sourceUse.ListMetaStatus(&l.nodeSettings)...),
 		Provenance: l.listProvenance(protocol.MaxStatusRanges),
-		Workers:    l.workers.listStatus(), Stores: l.stores.listStatus(),
-		Identity: completeIdentity(l.identity, "", l.prefix.size), Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.term.Epoch,
-		Coordinators: l.listCoordinators(), Settings: nodesettings.Describe(&l.nodeSettings, len(l.stores.members)),
-		Following: l.network != nil, Progress: l.progress.Progress, Ranges: l.workers.scheduler.ListRanges(l.reported.Ledger, target),
+		Workers:    l.workers.ListStatus(), Stores: l.stores.ListStatus(),
+		Identity: completeIdentity(l.identity, "", l.prefix.Size), Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.term.Epoch,
+		Coordinators: l.listCoordinators(), Settings: nodesettings.Describe(&l.nodeSettings, l.stores.CountMembers()),
+		Following: l.network != nil, Progress: l.progress.Progress, Ranges: l.workers.Scheduler.ListRanges(l.reported.Ledger, target),
 		Halt: l.condition.GetHalt(l.reported.Ledger), LostLeases: counters.LostLeases,
 	}
 	if len(status.UnavailableRanges) == 0 {
@@ -151,10 +155,10 @@ func (l *leader) buildStatus() *protocol.Status {
 	status.Errors, status.ResolvedErrors = l.listProblems(now, mirrors)
 	counts := &status.Progress
 	counts.LedgersCommitted, counts.Fraction = l.countCommitted(), l.getCommittedFraction(target)
-	counts.LedgersAnchored, counts.Transactions = l.prefix.anchors.CountLedgers(), l.prefix.stitcher.CountTransactions()
+	counts.LedgersAnchored, counts.Transactions = l.prefix.Anchors.CountLedgers(), l.prefix.Stitcher.CountTransactions()
 	counts.Leases, counts.Splits, counts.LeasesLost, counts.SegmentsRedone = counters.Leases, counters.Splits, counters.LeasesLost,
 		counters.SegmentsRedone
-	counts.SegmentsUnderReplicated = l.prefix.table.CountUnderReplicated()
+	counts.SegmentsUnderReplicated = l.prefix.Table.CountUnderReplicated()
 	l.addCloneStatus(status)
 	return status
 }
@@ -165,14 +169,14 @@ func FormatName(index int) string { return "coordinator-" + strconv.Itoa(index) 
 func (l *leader) listCoordinators() []protocol.CoordinatorStatus {
 	list := []protocol.CoordinatorStatus{{Name: l.options.Name, Zone: l.options.Zone, Version: buildinfo.GetInfo().String(), Connected: true}}
 	connected := []string{l.options.Address}
-	for name, session := range l.replicas.coordinators {
-		list = append(list, protocol.CoordinatorStatus{Name: name, Zone: session.zone, Version: session.build, Connected: true})
-		connected = append(connected, session.hello.Address)
+	for address, coordinator := range l.replicas.ListCoordinators() {
+		list = append(list, coordinator)
+		connected = append(connected, address)
 	}
 	for index, address := range l.options.Coordinators {
 		// A coordinator may state another form of its address than the configured one.
 		if len(list) < len(l.options.Coordinators) && !slices.Contains(connected, address) {
-			list = append(list, protocol.CoordinatorStatus{Name: cmp.Or(l.replicas.coordinatorNames[address], FormatName(index))})
+			list = append(list, protocol.CoordinatorStatus{Name: cmp.Or(l.replicas.CoordinatorNames[address], FormatName(index))})
 		}
 	}
 	slices.SortFunc(list, func(a, b protocol.CoordinatorStatus) int { return cmp.Compare(a.Name, b.Name) })
@@ -199,8 +203,55 @@ func (l *leader) listProvenance(limit int) []chain.Provenance {
 	if engine.GetCapabilities(l.identity.Engine).Has(chain.CapabilityMeta) {
 		defaultMethod = chain.MethodExecuted
 	}
-	runs := l.prefix.stitcher.ListProvenance(l.reported.Ledger, limit, defaultMethod)
-	return l.prefix.stitcher.AppendFloorProvenance(runs, l.reported.Ledger, limit, func(index int) []*chain.Receipt {
-		return collectReceipts(l.prefix.findReadableChain(index))
-	})
+	return l.prefix.ListProvenance(l.reported.Ledger, limit, defaultMethod)
+}
+
+// addZoneStatus sets the fields Zones and Placement of status from its stores and coordinators.
+func (l *leader) addZoneStatus(status *protocol.Status, voterZones []string) {
+	counts := l.prefix.Table.CountPlacement()
+	status.Placement = protocol.PlacementStatus{
+		Groups: len(l.prefix.Table.GetHomeGroups()), SegmentsMisplaced: counts.MisplacedCount, SegmentsSharingZone: counts.SharingZoneCount,
+	}
+	status.Zones = placement.ListZones(status, voterZones, counts.ConfinedCounts)
+	// A listed voter may be the process that has just been restarted, and a change of the voters needs the previous ones too.
+	l.replicas.SetVoters(time.Now(), status.Voters)
+	if time.Since(l.replicas.ChangeTime) < timers.FailoverDelay {
+		for index := range status.Zones {
+			zone := &status.Zones[index]
+			zone.Risks = append(zone.Risks, "the members or the voters have just changed, and the votes may still move")
+			zone.SurvivesLoss = false
+		}
+	}
+}
+
+// addCloneStatus completes status while a clone runs.
+func (l *leader) addCloneStatus(status *protocol.Status) {
+	c, planner := &l.clone, l.prefix.Clones
+	running := planner.ListRunning()
+	for index := range status.Workers {
+		worker := &status.Workers[index]
+		for _, ledgers := range running[worker.Name] {
+			worker.Leases = append(worker.Leases, protocol.LeaseStatus{
+				Kind: protocol.LeaseClone, Range: ledgers, Replayed: ledgers.First - 1, Uploaded: ledgers.First - 1,
+			})
+		}
+	}
+	if !c.isActive || status.State == protocol.StateSynced {
+		return
+	}
+	status.Clone = &protocol.CloneStatus{
+		SourceLedger: planner.GetEnd(), SourceSyncing: c.awaitsSourceSync, BytesPerSecond: l.progress.CloneBytesPerSecond,
+	}
+	for _, url := range l.options.CloneSources {
+		// The monitor has reported an error.
+		if source, err := clonesource.Open(url); err == nil && !slices.Contains(status.Clone.Sources, source.String()) {
+			status.Clone.Sources = append(status.Clone.Sources, source.String())
+		}
+	}
+	if planner.HasFound() {
+		status.Clone.Sources = append(status.Clone.Sources, cloning.FoundSourceName)
+	}
+	if status.Progress.Limit == protocol.LimitMirrors || c.awaitsSourceSync && len(running) == 0 {
+		status.Progress.Limit = protocol.LimitCloneSource
+	}
 }

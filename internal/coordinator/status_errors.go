@@ -41,8 +41,8 @@ func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorC
 	for _, message := range nodesettings.ListIgnoredKeys(&l.nodeSettings, l.options.getConfiguration()) {
 		add(protocol.PartyCluster, l.startTime, message)
 	}
-	present = slices.Concat(present, l.absences.ListProblems(now), l.stores.listProblems(l.nodeSettings.Replicas), l.workers.listProblems())
-	present = append(present, l.replicas.listProblems()...)
+	present = slices.Concat(present, l.absences.ListProblems(now), l.stores.ListProblems(l.nodeSettings.Replicas), l.workers.ListProblems())
+	present = append(present, l.replicas.ListProblems()...)
 	l.problems.SetDerived(now, present)
 	return present
 }
@@ -51,7 +51,7 @@ func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorC
 func (l *leader) updateAbsences(now time.Time) {
 	var messages []string
 	needsWorker := l.network != nil || l.condition.State != protocol.StateSynced
-	if needsWorker && len(l.workers.sessions) == 0 {
+	if needsWorker && l.workers.CountConnected() == 0 {
 		messages = append(messages, "no worker is connected, so the node gains no ledger; start one")
 	}
 	for _, coordinator := range l.listCoordinators() {
@@ -60,7 +60,7 @@ func (l *leader) updateAbsences(now time.Time) {
 		}
 	}
 	status, _ := l.member.GetStatus()
-	l.replicas.setVoters(now, status.Voters)
+	l.replicas.SetVoters(now, status.Voters)
 	messages = append(messages, status.Problems...)
 	l.absences = l.absences.Update(now, messages)
 }

@@ -1,16 +1,11 @@
 package coordinator
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
-	"time"
 
-	"ledgersync/internal/coordinator/cloning"
-	"ledgersync/internal/coordinator/inventory"
-	"ledgersync/internal/coordinator/problemlog"
+	"ledgersync/internal/coordinator/prefix"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -163,45 +158,10 @@ func TestNewSegmentIsComparedWithATrustedHashWithinIt(t *testing.T) {
 	}
 }
 
-func TestTrustedHashesOfASegmentAreReadInBoundedBatches(t *testing.T) {
-	var everyLedger []chain.Anchor
-	for ledger := range chain.Sequence(200) {
-		everyLedger = append(everyLedger, newFalseAnchor(ledger+1))
-	}
-	for name, test := range map[string]struct {
-		trusted           []chain.Anchor
-		expectedReadCount int
-		expectedLedger    chain.Sequence
-	}{
-		"one checkpoint":   {[]chain.Anchor{newFalseAnchor(127)}, 1, 127},
-		"every checkpoint": {[]chain.Anchor{newTrueAnchor(63), newTrueAnchor(127), newFalseAnchor(191), newFalseAnchor(255)}, 1, 191},
-		"every ledger":     {everyLedger, maxAnchorReads, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			p, segment := newPrefix(256, &problemlog.Log{}), &inventory.Segment{Range: chain.Range{First: 1, Last: 220}, Receipt: newReceipt(1, 220)}
-			p.trustedHashes.anchors = test.trusted
-			_, _ = p.compareTrustedHashes(segment)
-			queries := slices.SortedFunc(maps.Keys(p.ledgerReads.byQuery), func(a, b protocol.LedgerQuery) int { return cmp.Compare(b.Ledger, a.Ledger) })
-			if len(queries) != test.expectedReadCount {
-				t.Fatalf("reads: expected %d, actual %d", test.expectedReadCount, len(queries))
-			}
-			for _, query := range queries { // highest first
-				if conflict, isKnown := p.compareTrustedHashes(segment); isKnown {
-					t.Fatalf("expected no result before the answer for ledger %d, actual %v", query.Ledger, conflict)
-				}
-				p.ledgerReads.applyAnswers([]protocol.LedgerHashes{{Query: query, HeaderHash: newBoundary(query.Ledger).HeaderHash}})
-			}
-			if conflict, _ := p.compareTrustedHashes(segment); conflict == nil || conflict.Ledger != test.expectedLedger {
-				t.Errorf("expected a conflict at ledger %d, actual %v", test.expectedLedger, conflict)
-			}
-		})
-	}
-}
-
 func TestNewLeaderComparesASingleTrustedHashBelowManyCheckpoints(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, stores := newTestNode(t, 1)
-		receipts := listReceipts(0, maxAnchorReads+1)
+		receipts := listReceipts(0, prefix.MaxAnchorReads+1)
 		n.options.TrustedHashes = nil
 		for _, receipt := range receipts {
 			n.options.TrustedHashes = append(n.options.TrustedHashes, newTrueAnchor(receipt.Range.Last))
@@ -227,98 +187,4 @@ func TestTrustedHashOfAnotherChainWithinASegmentIsRefused(t *testing.T) {
 		n.restart()
 		requireRefusal(t, n.done, n.stop, "their ledger 101 has the hash")
 	})
-}
-
-func TestNewLeaderDoesNotPassSegmentsThatOnlyTheReceiptsHave(t *testing.T) {
-	t.Parallel()
-	p := newTestPrefix()
-	for _, receipt := range listReceipts(0, 2) {
-		requireNoError(t, p.stitcher.Extend(receipt))
-		if receipt.Range.Last == 63 {
-			requireNoError(t, p.raiseFloor(p.stitcher.GetWatermark()))
-		}
-	}
-	p.addSegments(t, "store-a", protocol.SegmentChange{Receipt: newReceipt(1, 63)})
-	if p.floor.Ledger != 63 {
-		t.Fatalf("floor: expected 63, actual %d", p.floor.Ledger)
-	}
-}
-
-func TestNewLeaderPrefersTheMarkedContentOfARange(t *testing.T) {
-	t.Parallel()
-	p, stitched := newTestPrefix(), []*chain.Receipt{newReceipt(1, 10), newReceipt(11, 20)}
-	floor := chain.Watermark{Ledger: 20, Boundary: newBoundary(20), ContentDigest: chain.ComputeContentDigest(chain.Hash{}, newRunningDigest(20, 0))}
-	requireNoError(t, p.raiseFloor(floor))
-	p.addSegments(t, "store-a", protocol.SegmentChange{Receipt: newForkedReceipt(1, 10, 5)})
-	p.addSegments(t, "store-b", protocol.SegmentChange{Receipt: stitched[0], IsMarked: true}, protocol.SegmentChange{Receipt: stitched[1], IsMarked: true})
-	if actual := p.stitcher.GetWatermark(); actual != floor {
-		t.Fatalf("watermark: expected %+v, actual %+v", floor, actual)
-	}
-}
-
-func TestFileOfUnknownOriginDoesNotExtendThePrefix(t *testing.T) {
-	t.Parallel()
-	p, receipts := newTestPrefix(), listReceipts(0, 1)
-	p.addSegments(t, "store-a", protocol.SegmentChange{Receipt: receipts[0]}, protocol.SegmentChange{Receipt: receipts[1], HasUnknownOrigin: true})
-	actions := p.table.Plan(time.Now(), p.floor.Ledger)
-	if p.floor.Ledger != 63 || len(actions) != 1 || actions[0].Kind != inventory.SetAside || actions[0].Range != receipts[1].Range {
-		t.Fatalf("expected floor 63 and segment %s set aside, actual %d and %+v", receipts[1].Range, p.floor.Ledger, actions)
-	}
-}
-
-func newTestPrefix() *prefix {
-	p := newPrefix(testSegmentSize, new(problemlog.Log))
-	p.clones = cloning.New(p.size, p.anchors, chain.Anchor{}, true)
-	return p
-}
-
-// addSegments connects a store with changes as its inventory, and stitches.
-func (p *prefix) addSegments(t *testing.T, name string, changes ...protocol.SegmentChange) {
-	store := p.table.AddStore(protocol.Member{Name: name})
-	p.table.SetCondition(store, inventory.Connected)
-	p.applyChanges(time.Now(), store, nil, changes)
-	requireNoError(t, p.stitchSegments(time.Now(), newWorkerSet(newHub(testIdentity, new(protocol.Record)), p, 0, 0).scheduler))
-}
-
-func TestWrongRepairIsRejectedWithoutTheStoresDigests(t *testing.T) {
-	var changes []protocol.SegmentChange
-	for _, receipt := range listReceipts(0, 3) {
-		changes = append(changes, protocol.SegmentChange{Receipt: receipt, IsMarked: true})
-	}
-	original, p := newTestPrefix(), newTestPrefix()
-	original.addSegments(t, "a", changes...)
-	requireNoError(t, p.raiseFloor(original.floor))
-	repair := changes[1].Receipt
-	changes[1] = protocol.SegmentChange{Receipt: newForkedReceipt(64, 127, 100)}
-	p.addSegments(t, "a", changes...)
-	for _, change := range changes {
-		if isHeld := p.table.GetSegment(change.Receipt.Range) != nil; isHeld != change.IsMarked {
-			t.Fatalf("segment %s is held: expected %v, actual %v", change.Receipt.Range, change.IsMarked, isHeld)
-		}
-	}
-	p.addSegments(t, "b", protocol.SegmentChange{Receipt: repair})
-	if p.stitcher.GetWatermark() != original.floor || !slices.Equal(p.stitcher.GetDigests(), original.stitcher.GetDigests()) ||
-		p.stitcher.CountTransactions() != original.stitcher.CountTransactions() {
-		t.Fatalf("prefix: expected %+v, actual %+v", original.stitcher, p.stitcher)
-	}
-}
-
-func TestMarkedShortSegmentOfAnotherChainIsForeign(t *testing.T) {
-	otherStart := newReceipt(64, 80)
-	otherStart.Start.HeaderHash[0]++
-	for name, receipts := range map[string][]*chain.Receipt{
-		"after a foreign segment": {newForkedReceipt(1, 63, 15), newForkedReceipt(70, 80, 15)},
-		"with another start":      {otherStart},
-	} {
-		p := newTestPrefix()
-		p.addSegments(t, "a", protocol.SegmentChange{Receipt: newReceipt(1, 63)}, protocol.SegmentChange{Receipt: newReceipt(64, 127)})
-		changes := []protocol.SegmentChange{{Receipt: newReceipt(1, 10), IsMarked: true}}
-		var expected []chain.Range
-		for _, receipt := range receipts {
-			changes, expected = append(changes, protocol.SegmentChange{Receipt: receipt, IsMarked: true}), append(expected, receipt.Range)
-		}
-		if actual := p.applyChanges(time.Now(), p.table.AddStore(protocol.Member{Name: "b"}), nil, changes); !slices.Equal(actual, expected) {
-			t.Errorf("%s: expected the foreign segments %v, actual %v", name, expected, actual)
-		}
-	}
 }

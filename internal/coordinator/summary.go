@@ -46,19 +46,19 @@ func (l *leader) RestoreSummary(summary replication.Summary) {
 	l.condition.LastHalt = condition.SavedHalt(summary.LastHalt)
 	l.condition.CaughtUpLedger = summary.CaughtUpLedger
 	l.condition.CaughtUpTime = summary.CaughtUpTime
-	l.problems.RestoreEntries(summary.Problems, l.prefix.unavailable.IsEmpty)
-	names := maps.Clone(l.replicas.coordinatorNames)
-	maps.Copy(l.replicas.coordinatorNames, summary.CoordinatorNames)
-	maps.Copy(l.replicas.coordinatorNames, names)
+	l.problems.RestoreEntries(summary.Problems, l.prefix.IsAvailable)
+	names := maps.Clone(l.replicas.CoordinatorNames)
+	maps.Copy(l.replicas.CoordinatorNames, summary.CoordinatorNames)
+	maps.Copy(l.replicas.CoordinatorNames, names)
 }
 
 // sumCounters adds the counters of this leadership to those of the earlier ones. It omits the mirrors.
 func (l *leader) sumCounters() replication.Counters {
-	if leases := l.workers.scheduler.TakeLostLeases(); len(leases) > 0 {
+	if leases := l.workers.Scheduler.TakeLostLeases(); len(leases) > 0 {
 		all := slices.Concat(l.summary.lostLeases, leases)
 		l.summary.lostLeases = all[max(0, len(all)-problemlog.MaxEntries):]
 	}
-	earlier, current := &l.summary.restored.Counters, l.workers.scheduler.GetCounters()
+	earlier, current := &l.summary.restored.Counters, l.workers.Scheduler.GetCounters()
 	return replication.Counters{
 		Since: cmp.Or(earlier.Since, l.startTime), LostLeases: l.summary.lostLeases,
 		Leases: earlier.Leases + current.Leases, Splits: earlier.Splits + current.Splits,
@@ -70,7 +70,7 @@ func (l *leader) sumCounters() replication.Counters {
 func (l *leader) updateSummary(now time.Time) {
 	events := summaryEvents{
 		state: l.condition.State, halt: l.condition.LastHalt,
-		lostLeaseCount: l.workers.scheduler.GetCounters().LeasesLost, problemRevision: l.problems.GetRevision(),
+		lostLeaseCount: l.workers.Scheduler.GetCounters().LeasesLost, problemRevision: l.problems.GetRevision(),
 	}
 	interval := summaryInterval
 	if events != l.summary.checkedEvents {
@@ -92,19 +92,19 @@ func (l *leader) saveSummary() {
 	if !l.isWorking {
 		return // A member may still bring a newer one.
 	}
-	if l.workers.isScheduling { // The running workers have had time to reconnect.
-		l.sourceUse.PruneAbsentWorkers(l.workers.isConnected)
+	if l.workers.IsScheduling { // The running workers have had time to reconnect.
+		l.sourceUse.PruneAbsentWorkers(l.workers.IsConnected)
 	}
 	summary := replication.Summary{
 		Counters: l.sumCounters(), LastHalt: replication.Halt(l.condition.LastHalt),
 		CaughtUpLedger: l.condition.CaughtUpLedger, CaughtUpTime: l.condition.CaughtUpTime,
 		CommittedFraction: l.getCommittedFraction(l.getTarget()), Problems: l.problems.CopyEntries(),
-		CoordinatorNames: maps.Clone(l.replicas.coordinatorNames),
+		CoordinatorNames: maps.Clone(l.replicas.CoordinatorNames),
 	}
 	summary.Counters.Mirrors, summary.Counters.LastStats = l.sourceUse.CopyStats()
 	if !reflect.DeepEqual(summary, l.summary.saved) {
 		l.summary.saved = summary
-		l.replicas.source.SetSummary(summary)
-		l.replicas.wakeSessions()
+		l.replicas.Source.SetSummary(summary)
+		l.replicas.WakeSessions()
 	}
 }

@@ -201,7 +201,13 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 
 // isDue reports whether the next request may start. isBlocking is true for the lowest needed range.
 func (a *attempt) isDue(now time.Time, isBlocking bool) bool {
-	return !now.Before(a.retryTime) || isBlocking && !a.failureTime.IsZero() && now.Sub(a.failureTime) >= maxBlockingRetryDelay
+	if !now.Before(a.retryTime) {
+		return true
+	}
+	if !isBlocking || a.failureTime.IsZero() {
+		return false
+	}
+	return now.Sub(a.failureTime) >= maxBlockingRetryDelay
 }
 
 func getRetryDelay(failureCount int, limit time.Duration) time.Duration {
@@ -214,44 +220,45 @@ type Assignment struct {
 	Request protocol.CloneRequest
 }
 
-// Plan returns the next requests for ledgers above heldThrough up to target, and whether replay should
+// Plan returns the next requests for ledgers above reservedThrough up to target, and whether replay should
 // wait for the clone. isAnchoring is true while ledgers without an anchor are expected to get one.
-func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, target chain.Sequence, isAnchoring bool) (assignments []Assignment, isActive bool) {
+func (p *Planner) Plan(
+	now time.Time, stores []protocol.StoreInfo, reservedThrough, target chain.Sequence, isAnchoring bool,
+) (assignments []Assignment, isActive bool) {
 	end := min(p.getProofEnd(), p.getProvableEnd(target))
 	if end == 0 {
 		return nil, false
 	}
-	for p.getCovered(p.firstNeeded) == p.size.Range(p.firstNeeded).Last {
-		p.firstNeeded++
-	}
-	maps.DeleteFunc(p.attempts, func(index int, state *attempt) bool {
-		return state.worker == "" && p.getCovered(index) == p.size.Range(index).Last
-	})
+	p.forgetCovered()
 	free := p.listFreeWorkers(now)
 	if !slices.ContainsFunc(stores, func(store protocol.StoreInfo) bool { return store.Writable }) {
 		free = nil
 	}
 	isSourceDown := !p.failingSince.IsZero() && now.Sub(p.failingSince) > p.sourceTimeout
-	blockingIndex := max(p.firstNeeded, p.size.Index(heldThrough+1))
+	blockingIndex := max(p.firstNeeded, p.size.Index(reservedThrough+1))
 	for index := range p.iterateRanges(end) {
 		if isActive && len(free) == 0 {
 			break
 		}
-		if p.getCovered(index) == p.size.Range(index).Last || p.rejected[index] || p.unprovable[index] {
+		if !p.isCloneable(index) {
 			continue
 		}
 		request, holder, isAnchored := p.chooseRange(index, end, stores)
-		if request.Range.Last <= max(p.getCovered(index), heldThrough, request.Range.First-1) {
+		if request.Range.Last <= max(p.getCovered(index), reservedThrough, request.Range.First-1) {
 			continue
 		}
 		state := p.attempts[index]
 		if state == nil {
 			state = &attempt{}
 		}
-		isAwaited := (holder != "" || !isSourceDown) && (state.replayTime.IsZero() || now.Before(state.replayTime))
-		isAnchored = isAnchored && (!state.needsAnchors || !slices.ContainsFunc(p.listProofCheckpoints(request.Range), p.isUnproven))
-		isActive = isActive || isAwaited && (isAnchored || isAnchoring)
-		if !isAnchored || state.worker != "" || !state.isDue(now, index == blockingIndex) {
+		if state.needsAnchors && slices.ContainsFunc(p.listProofCheckpoints(request.Range), p.isUnproven) {
+			isAnchored = false
+		}
+		hasSource := holder != "" || !isSourceDown
+		if hasSource && state.delaysReplay(now) {
+			isActive = isActive || isAnchored || isAnchoring
+		}
+		if !isAnchored || !state.canStart(now, index == blockingIndex) {
 			continue
 		}
 		if state.worker = free.takeWorker(p.isLarge(index), state.failedWorker); state.worker == "" {
@@ -263,6 +270,34 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 		assignments = append(assignments, Assignment{state.worker, request})
 	}
 	return assignments, isActive
+}
+
+// forgetCovered passes the aligned ranges that the stores have, and drops their finished attempts.
+func (p *Planner) forgetCovered() {
+	for p.getCovered(p.firstNeeded) == p.size.Range(p.firstNeeded).Last {
+		p.firstNeeded++
+	}
+	maps.DeleteFunc(p.attempts, func(index int, state *attempt) bool {
+		return state.worker == "" && p.getCovered(index) == p.size.Range(index).Last
+	})
+}
+
+// isCloneable reports whether the stores lack a part of the aligned range with index, and no failure has left it to replay.
+func (p *Planner) isCloneable(index int) bool {
+	if p.rejected[index] || p.unprovable[index] {
+		return false
+	}
+	return p.getCovered(index) != p.size.Range(index).Last
+}
+
+// delaysReplay reports whether replay still waits for the range of a.
+func (a *attempt) delaysReplay(now time.Time) bool {
+	return a.replayTime.IsZero() || now.Before(a.replayTime)
+}
+
+// canStart reports whether a is due and has no worker.
+func (a *attempt) canStart(now time.Time, isBlocking bool) bool {
+	return a.worker == "" && a.isDue(now, isBlocking)
 }
 
 // A merge into level n is committed every 2^(2n-1) ledgers, and every fourth of them is stored.

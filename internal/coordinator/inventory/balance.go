@@ -150,7 +150,7 @@ func isReceiver(store *Store) bool { return store.isReceiver }
 
 // mayMove reports whether segment, which has all its replicas on connected stores, may be copied to others.
 func (p *planner) mayMove(segment *Segment) bool {
-	return !p.keepsSurplus && segment.Range.Last > p.heldThrough
+	return !p.keepsSurplus && segment.Range.Last > p.reservedThrough
 }
 
 // planMove copies segment to the stores of its group. It returns false if the segment stays where it is.

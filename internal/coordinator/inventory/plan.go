@@ -49,7 +49,7 @@ func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
 	planner.updateReceivers()
 	planner.isFinishingSync = !t.isSyncing && planner.lacksUnstitchedReplica()
 	if t.HasUnknownStore() {
-		planner.heldThrough = watermark
+		planner.reservedThrough = watermark
 	}
 	planner.assignPartlyHeld()
 	for index := range roaring.Values(t.completed) {
@@ -70,7 +70,7 @@ func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
 type planner struct {
 	*Table
 	now                   time.Time
-	heldThrough           chain.Sequence
+	reservedThrough       chain.Sequence
 	watermark             chain.Sequence
 	copies, verifications []Action
 	meanSegmentBytes      uint64
@@ -124,7 +124,7 @@ func (p *planner) planRange(index int) bool {
 		case slices.Contains(superseded, segment):
 		case counts.replicated >= p.replicas:
 			settled = p.placeSegment(index, segment, counts.replicated) && settled
-		case counts.retained < p.replicas && counts.readable > 0 && segment.Range.Last > p.heldThrough && p.hasTarget(segment):
+		case counts.retained < p.replicas && counts.readable > 0 && segment.Range.Last > p.reservedThrough && p.hasTarget(segment):
 			settled = false
 			if p.isUploaded(index, segment) {
 				p.planCopies(segment, p.replicas-counts.retained)

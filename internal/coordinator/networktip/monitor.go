@@ -30,7 +30,7 @@ const (
 
 // Monitor polls the trusted network. It is safe for concurrent use.
 type Monitor struct {
-	Urls   []string
+	URLs   []string
 	Client *tip.Client
 	Stop   context.CancelFunc
 	// isTipRefuted makes the next poll replace the tip, even by a lower one.
@@ -52,7 +52,7 @@ func StartMonitor(
 		return nil, err
 	}
 	client.RequirePassphrase(passphrase)
-	m := &Monitor{Urls: urls, Client: client}
+	m := &Monitor{URLs: urls, Client: client}
 	ctx, m.Stop = context.WithCancel(ctx)
 	background.Go(func() {
 		defer client.Close()

@@ -10,8 +10,8 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// RecordMarginBytes is left for the changes that follow that of the tail.
-const RecordMarginBytes = 4 << 10
+// MaxRecordBytes is the size up to which a proposal fills the record. It leaves 4 KiB for the changes that follow.
+const MaxRecordBytes = consensus.MaxRecordBytes - 4<<10
 
 // Proposal is the changes of the record that are due. Each field is nil or empty if it changes nothing.
 //
@@ -71,7 +71,7 @@ func (p *Proposal) ApplyTo(record *protocol.Record) error {
 
 func isNearlyFull(record *protocol.Record) bool {
 	encoded, _ := json.Marshal(record)
-	return len(encoded) > consensus.MaxRecordBytes-RecordMarginBytes
+	return len(encoded) > MaxRecordBytes
 }
 
 func (p *Proposal) applyStoreChanges(record *protocol.Record) {
@@ -93,4 +93,12 @@ func (p *Proposal) applyStoreChanges(record *protocol.Record) {
 			record.Stores[index].State = protocol.MemberDraining
 		}
 	}
+}
+
+// GetSettled returns the end of the ledgers whose content record has settled.
+func GetSettled(record *protocol.Record) chain.Watermark {
+	if record.Watermark.Ledger >= record.Stitched.Ledger {
+		return record.Watermark
+	}
+	return record.Stitched
 }

@@ -377,7 +377,7 @@ func (s *Scheduler) RejectRange(now time.Time, index int) {
 	count := s.rejectionCounts[index]
 	if s.rejectionCounts[index]++; count > 0 {
 		until := now.Add(wait.ComputeBackoff(time.Second, engineRetryInterval, count))
-		s.holds = append(s.holds, hold{first: index, last: index, until: until, uploaded: s.size.Range(index).Last})
+		s.reservations = append(s.reservations, rangeReservation{first: index, last: index, until: until, uploaded: s.size.Range(index).Last})
 	}
 }
 

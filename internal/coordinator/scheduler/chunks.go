@@ -25,7 +25,7 @@ const (
 func (s *Scheduler) assignChunks(now time.Time) {
 	s.startUrgentRetry(now)
 	idle := s.takeOverLoadingLeases(now, s.listIdleWorkers(now))
-	if len(idle) == 0 && !slices.ContainsFunc(s.orphans, func(h hold) bool { return now.After(h.until) }) {
+	if len(idle) == 0 && !slices.ContainsFunc(s.orphans, func(h rangeReservation) bool { return now.After(h.until) }) {
 		return
 	}
 	urgent := s.findUrgentRetry()
@@ -273,7 +273,7 @@ func (s *Scheduler) startChunkAt(now time.Time, w *worker, index int) *lease {
 
 // assignOrphans runs the ranges of lost leases on the busy workers with the least left to do.
 func (s *Scheduler) assignOrphans(now time.Time, runs []run) {
-	s.orphans = slices.DeleteFunc(s.orphans, func(orphan hold) bool {
+	s.orphans = slices.DeleteFunc(s.orphans, func(orphan rangeReservation) bool {
 		if !now.After(orphan.until) {
 			return false
 		}

@@ -202,7 +202,7 @@ func compareBools(a, b bool) int {
 // uploaded for its current range. Only a new follower uploads them again.
 func (s *Scheduler) hasLostUploads(l *lease) bool {
 	index := s.size.Index(l.Uploaded + 1)
-	return s.heldThrough == 0 && index < len(s.segments) && s.segments[index].covered < l.settled
+	return s.reservedThrough == 0 && index < len(s.segments) && s.segments[index].covered < l.settled
 }
 
 // chooseFollowStart returns the aligned range of the tip, or an earlier one if a lost follower

@@ -156,7 +156,9 @@ func (s *Scheduler) releaseLease(now time.Time, l *lease) {
 	if l.Kind != protocol.LeaseFollow && l.Uploaded >= l.Range.Last {
 		last = s.size.Index(l.Uploaded)
 	}
-	s.holds = append(s.holds, hold{first: s.size.Index(l.settled + 1), last: last, until: now.Add(reportGrace), uploaded: l.Uploaded})
+	s.reservations = append(s.reservations, rangeReservation{
+		first: s.size.Index(l.settled + 1), last: last, until: now.Add(reportGrace), uploaded: l.Uploaded,
+	})
 }
 
 // loseLease releases a lease whose worker cannot finish it.
@@ -179,7 +181,9 @@ func (s *Scheduler) loseLease(now time.Time, l *lease) {
 		}
 	}
 	if l.Kind == protocol.LeaseReplay {
-		s.orphans = append(s.orphans, hold{first: s.size.Index(l.Uploaded + 1), last: s.size.Index(l.Range.Last), until: now.Add(orphanDelay)})
+		s.orphans = append(s.orphans, rangeReservation{
+			first: s.size.Index(l.Uploaded + 1), last: s.size.Index(l.Range.Last), until: now.Add(orphanDelay),
+		})
 	}
 }
 
@@ -194,14 +198,14 @@ func (s *Scheduler) expireState(now time.Time) {
 		}
 		return true
 	})
-	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now.After(h.until) || s.isReported(h) })
+	s.reservations = slices.DeleteFunc(s.reservations, func(h rangeReservation) bool { return now.After(h.until) || s.isReported(h) })
 	s.expireBadStarts(now)
 	s.expireBlocks(now)
 	s.advanceRetries(now)
 }
 
 // isReported reports whether the stores hold everything that the lease of h uploaded.
-func (s *Scheduler) isReported(h hold) bool {
+func (s *Scheduler) isReported(h rangeReservation) bool {
 	for index := h.first; index <= h.last; index++ {
 		if index >= len(s.segments) || s.segments[index].covered < min(s.size.Range(index).Last, h.uploaded) {
 			return false

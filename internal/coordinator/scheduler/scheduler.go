@@ -80,11 +80,11 @@ type worker struct {
 	replacementTime time.Time
 }
 
-// hold keeps aligned ranges from being leased until a time.
-type hold struct {
+// rangeReservation keeps aligned ranges from being leased until a time.
+type rangeReservation struct {
 	first, last int
 	until       time.Time
-	// uploaded is the last ledger that the stores are expected to report. The hold ends when they have.
+	// uploaded is the last ledger that the stores are expected to report. The reservation ends when they have.
 	uploaded chain.Sequence
 }
 
@@ -95,16 +95,16 @@ type Scheduler struct {
 	walker   *trust.Walker
 	estimate Estimate
 
-	segments    []segment
-	firstNeeded int            // every segment below it is full
-	heldThrough chain.Sequence // see HoldThrough
-	tip         chain.Sequence // of the network; 0 if there is none to follow
+	segments        []segment
+	firstNeeded     int            // every segment below it is full
+	reservedThrough chain.Sequence // see ReserveThrough
+	tip             chain.Sequence // of the network; 0 if there is none to follow
 
-	workers []*worker // ascending by name
-	holds   []hold
-	orphans []hold // ranges of lost leases; until is when a busy worker takes them
-	blocks  map[int]*BlockedRange
-	starts  map[int]*badStart
+	workers      []*worker // ascending by name
+	reservations []rangeReservation
+	orphans      []rangeReservation // ranges of lost leases; until is when a busy worker takes them
+	blocks       map[int]*BlockedRange
+	starts       map[int]*badStart
 	// walkBlock is the lowest block of the header walk, or nil.
 	walkBlock *BlockedRange
 	rounds    []*round
@@ -204,9 +204,9 @@ func (s *Scheduler) SetVerifiedCheckpoint(checkpoint chain.Sequence) {
 // SetTransientTimeout sets how long a file may fail without a definite answer before it blocks replay.
 func (s *Scheduler) SetTransientTimeout(timeout time.Duration) { s.transientTimeout = timeout }
 
-// HoldThrough keeps the aligned ranges that end at or below ledger from being
+// ReserveThrough keeps the aligned ranges that end at or below ledger from being
 // replayed, because a store that has not reported may hold them.
-func (s *Scheduler) HoldThrough(ledger chain.Sequence) { s.heldThrough = ledger }
+func (s *Scheduler) ReserveThrough(ledger chain.Sequence) { s.reservedThrough = ledger }
 
 // SetCloning records whether stores are taking ledgers from a clone source. Meanwhile only header walks start.
 func (s *Scheduler) SetCloning(isCloning bool) { s.isCloning = isCloning }
@@ -219,7 +219,7 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 		s.startTime = now
 		if slices.ContainsFunc(s.workers, func(w *worker) bool { return w.countChunks() > 0 }) {
 			// The earlier leader had leased every range, so a waiting one is that of a worker which has not returned.
-			s.orphans = append(s.orphans, hold{last: len(s.segments)})
+			s.orphans = append(s.orphans, rangeReservation{last: len(s.segments)})
 		}
 	}
 	for s.firstNeeded < len(s.segments) && s.segments[s.firstNeeded].full {
@@ -274,7 +274,7 @@ func (s *Scheduler) isNeeded(index int) bool {
 		return false
 	}
 	anchored, last := s.getAnchored(index), s.size.Range(index).Last
-	return last > s.heldThrough && (anchored == last || anchored > s.segments[index].covered)
+	return last > s.reservedThrough && (anchored == last || anchored > s.segments[index].covered)
 }
 
 func (s *Scheduler) findWorker(name string) (int, bool) {

@@ -61,7 +61,7 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 			return true
 		}
 	}
-	for _, h := range s.holds { // If the stores have lost these uploads, they are replayed again.
+	for _, h := range s.reservations { // If the stores have lost these uploads, they are replayed again.
 		if !s.isReported(h) && s.size.Range(h.first).First <= last {
 			return true
 		}

@@ -31,7 +31,7 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 			taken[index-s.firstNeeded] = true
 		}
 	}
-	for _, h := range s.holds {
+	for _, h := range s.reservations {
 		markTaken(h.first, h.last)
 	}
 	urgent := s.findUrgentRetry()

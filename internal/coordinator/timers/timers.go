@@ -16,6 +16,11 @@ const (
 	FailoverDelay = 2 * (consensus.FailureTimeout + protocol.HeartbeatInterval)
 	// AbsenceDelay is how long a process is absent before that is an error. It outlasts a restart.
 	AbsenceDelay = 4 * consensus.FailureTimeout
+	// A leader starts to work once half of the stores are connected and the others have had StoreGrace
+	// to follow. Neither decides a watermark. After AbsenceDelay it works with any number.
+	StoreGrace = protocol.HeartbeatInterval + TickInterval
+	// PeerSilenceTimeout ends the session of a paused or cut-off worker or store.
+	PeerSilenceTimeout = 4 * ReplyTimeout
 	// RateWindow is the shortest time over which a rate is measured.
 	RateWindow = 12 * protocol.HeartbeatInterval
 )

@@ -21,13 +21,17 @@ func (n *testNode) startTipServer(passphrase string, anchor chain.Anchor) (url s
 
 func (n *testNode) setNetwork(urls ...string) {
 	n.Helper()
-	requireNoError(n.T, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{NetworkURLs: urls, RemoveNetwork: len(urls) == 0}}))
+	requireNoError(n.T, n.administer(protocol.AdminRequest{
+		ChangeSettings: &protocol.SettingsChange{NetworkURLs: urls, RemoveNetwork: len(urls) == 0},
+	}))
 }
 
 func (n *testNode) waitForTarget(expected chain.Sequence) {
 	n.Helper()
 	n.waitForStatus(fmt.Sprint("the target is ", expected), func(status *protocol.Status) bool {
-		return status.Target == expected && !slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool { return problem.Party == protocol.PartyTrust })
+		return status.Target == expected && !slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
+			return problem.Party == protocol.PartyTrust
+		})
 	})
 }
 

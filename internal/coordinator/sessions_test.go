@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/coordinator/session"
+	"ledgersync/internal/coordinator/storeset"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -18,18 +20,19 @@ func (s channelStream) Send(command *protocol.StoreCommand) error {
 func (channelStream) Receive() (*protocol.StoreReport, error) { panic("not used") }
 
 func TestHeartbeatsContinueDuringALongStep(t *testing.T) {
-	h := newHub(testIdentity, &protocol.Record{Epoch: 1})
-	var handler sessionHandler[protocol.StoreReport, protocol.StoreCommand] = &storeSession{stores: newStoreSet(h, "", newTestPrefix())}
+	l, stores := new(leader), storeset.New(newTestPrefix(t, testSegmentSize), session.Outputs{}, &protocol.Record{Epoch: 1})
+	var handler sessionHandler[protocol.StoreReport, protocol.StoreCommand] = stores.NewSession(t.Context(), time.Now(),
+		new(protocol.StoreHello))
 	stream, heartbeats, result := make(channelStream), make(chan time.Time), make(chan error, 1)
-	h.mutex.Lock()
-	go func() { result <- sendNextCommand(h, stream, handler, heartbeats) }()
+	l.mutex.Lock()
+	go func() { result <- sendNextCommand(l, stream, handler, heartbeats) }()
 	for range 3 {
 		heartbeats <- time.Time{}
 		if command := <-stream; command.Epoch != 0 {
 			t.Fatalf("during the step: expected a heartbeat, actual %+v", command)
 		}
 	}
-	h.mutex.Unlock()
+	l.mutex.Unlock()
 	if command := <-stream; command.Epoch != 1 {
 		t.Fatalf("after the step: expected a command of epoch 1, actual %+v", command)
 	}

@@ -1,16 +1,17 @@
-package coordinator
+package storeset
 
 import (
 	"cmp"
 	"slices"
 
+	"ledgersync/internal/coordinator/session"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
-// maxDirectDigests is the longest backlog of digests that the leader sends to every store. Most stores fetch a longer
+// MaxDirectDigests is the longest backlog of digests that the leader sends to every store. Most stores fetch a longer
 // one from their peers, so that the leader's traffic does not grow as stores times checkpoints.
-const maxDirectDigests = 256
+const MaxDirectDigests = 256
 
 // prefixChecksum is the chain.ComputeDigestChecksum of the first count settled digests. The stores connect
 // with nearly equal counts, so each comparison reads only the difference from the last one.
@@ -64,7 +65,7 @@ func (d *digestSender) applyReport(report *protocol.StoreReport) {
 
 // isLeftToPeers reports whether a store with count of digests fetches the others from its peers.
 func (d *digestSender) isLeftToPeers(count int, digests []chain.Hash) bool {
-	return !d.isReceiver && len(digests)-count > maxDirectDigests
+	return !d.isReceiver && len(digests)-count > MaxDirectDigests
 }
 
 // fillCommand adds the next batch of digests to command, and reports whether it has more to send. Unless isComplete,
@@ -86,7 +87,7 @@ func (d *digestSender) fillCommand(command *protocol.StoreCommand, digests []cha
 	start, limit := d.sentCount, protocol.MaxBatchItems
 	if d.isLeftToPeers(start, digests) {
 		// The first digests replace wrong ones, and let the store refuse a peer with those of another chain.
-		limit = max(maxDirectDigests-start, 0)
+		limit = max(MaxDirectDigests-start, 0)
 	}
 	if end := min(len(digests), start+limit); start < end {
 		d.sentCount = end
@@ -96,27 +97,27 @@ func (d *digestSender) fillCommand(command *protocol.StoreCommand, digests []cha
 }
 
 // selectDigestReceivers selects the receiverStoreCount working stores with the most digests, so the choice is stable.
-func (s *storeSet) selectDigestReceivers() {
-	var sessions []*storeSession
+func (s *Set) selectDigestReceivers() {
+	var sessions []*Session
 	for name := range s.members {
 		if session := s.getSession(name); session != nil {
 			sessions = append(sessions, session)
 		}
 	}
-	computeRank := func(session *storeSession) int {
+	computeRank := func(session *Session) int {
 		if !session.member.isWorking() {
 			return -1
 		}
-		return max(session.digests.sentCount, session.digests.reportedCount, maxDirectDigests) // Every store is sent that many.
+		return max(session.digests.sentCount, session.digests.reportedCount, MaxDirectDigests) // Every store is sent that many.
 	}
-	slices.SortFunc(sessions, func(a, b *storeSession) int {
+	slices.SortFunc(sessions, func(a, b *Session) int {
 		return cmp.Or(cmp.Compare(computeRank(b), computeRank(a)), cmp.Compare(a.address.Name, b.address.Name))
 	})
-	for index, session := range sessions {
-		isReceiver := index < receiverStoreCount
-		if isReceiver && !session.digests.isReceiver {
-			session.wake.Notify()
+	for index, candidate := range sessions {
+		isReceiver := index < session.ReceiverStoreCount
+		if isReceiver && !candidate.digests.isReceiver {
+			candidate.Wake.Notify()
 		}
-		session.digests.isReceiver = isReceiver
+		candidate.digests.isReceiver = isReceiver
 	}
 }

@@ -1,4 +1,4 @@
-package coordinator
+package prefix
 
 import (
 	"fmt"
@@ -11,16 +11,18 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// applyChanges records the runs of stitched segments that store holds, and its other
+// ApplyChanges records the runs of stitched segments that store holds, and its other
 // segments. It returns the ranges of those that belong to another node or chain.
-func (p *prefix) applyChanges(now time.Time, store *inventory.Store, held []protocol.HeldRun, changes []protocol.SegmentChange) (foreign []chain.Range) {
-	stitched := p.stitcher.GetProvenReceipts()
+func (p *Prefix) ApplyChanges(
+	now time.Time, store *inventory.Store, held []protocol.HeldRun, changes []protocol.SegmentChange,
+) (foreign []chain.Range) {
+	stitched := p.Stitcher.GetProvenReceipts()
 	for _, run := range held {
 		for offset, digest := range run.Digests {
-			switch index := p.size.Index(run.First) + offset; {
+			switch index := p.Size.Index(run.First) + offset; {
 			case index >= len(stitched): // not requested
 			case stitched[index].GetSegmentID().Digest != digest:
-				foreign = append(foreign, p.size.Range(index))
+				foreign = append(foreign, p.Size.Range(index))
 			default:
 				p.addCopy(now, store, protocol.SegmentChange{Receipt: stitched[index], IsMarked: true, SizeBytes: run.GetSize(offset)})
 			}
@@ -30,21 +32,21 @@ func (p *prefix) applyChanges(now time.Time, store *inventory.Store, held []prot
 	for _, change := range changes {
 		receipt := change.Receipt
 		if receipt == nil {
-			p.table.RemoveCopy(store, change.Removed)
+			p.Table.RemoveCopy(store, change.Removed)
 			continue
 		}
-		switch index := p.size.Index(receipt.Range.First); {
+		switch index := p.Size.Index(receipt.Range.First); {
 		case change.IsMarked && p.isForeignShortSegment(receipt, foreign):
 			foreign = append(foreign, receipt.Range)
-		case index >= len(stitched) || !p.size.IsFull(receipt.Range) || stitched[index].Equal(receipt):
+		case index >= len(stitched) || !p.Size.IsFull(receipt.Range) || stitched[index].Equal(receipt):
 			p.addCopy(now, store, change)
 		case change.IsMarked:
 			foreign = append(foreign, receipt.Range)
 		case stitched[index].End.HeaderHash != receipt.End.HeaderHash:
 			unmarkedForeign = append(unmarkedForeign, receipt.Range)
 		default:
-			p.table.DeleteCopy(store, receipt.Range)
-			p.resolveConflict(now, store.Name, receipt.Range)
+			p.Table.DeleteCopy(store, receipt.Range)
+			p.ResolveConflict(now, store.Name, receipt.Range)
 		}
 	}
 	return append(foreign, unmarkedForeign...)
@@ -52,13 +54,13 @@ func (p *prefix) applyChanges(now time.Time, store *inventory.Store, held []prot
 
 // isForeignShortSegment reports whether receipt, which its store has marked, is a short segment that contradicts the
 // stitched receipts. Those have no digest within a checkpoint, so it is also true after one of that store's foreignMarks.
-func (p *prefix) isForeignShortSegment(receipt *chain.Receipt, foreignMarks []chain.Range) bool {
-	ledgers, stitched := receipt.Range, p.stitcher.GetProvenReceipts()
-	if known := p.table.GetSegment(ledgers); p.size.IsFull(ledgers) || known != nil && known.IsStitched && known.Receipt.Equal(receipt) {
+func (p *Prefix) isForeignShortSegment(receipt *chain.Receipt, foreignMarks []chain.Range) bool {
+	ledgers, stitched := receipt.Range, p.Stitcher.GetProvenReceipts()
+	if known := p.Table.GetSegment(ledgers); p.Size.IsFull(ledgers) || known != nil && known.IsStitched && known.Receipt.Equal(receipt) {
 		return false
 	}
-	index := p.size.Index(ledgers.First)
-	aligned := p.size.Range(index)
+	index := p.Size.Index(ledgers.First)
+	aligned := p.Size.Range(index)
 	if ledgers.First == aligned.First && index > 0 && index <= len(stitched) && receipt.Start != stitched[index-1].End {
 		return true
 	}
@@ -72,44 +74,45 @@ func (p *prefix) isForeignShortSegment(receipt *chain.Receipt, foreignMarks []ch
 }
 
 // addCopy records the segment of change. Of two contents for its range, a marked one replaces one that nothing vouches for.
-func (p *prefix) addCopy(now time.Time, store *inventory.Store, change protocol.SegmentChange) {
+func (p *Prefix) addCopy(now time.Time, store *inventory.Store, change protocol.SegmentChange) {
 	receipt := change.Receipt
-	if other := p.table.GetSegment(receipt.Range); change.IsMarked && other != nil && !isKnownStitched(other) && !other.Receipt.Equal(receipt) {
-		p.resolveConflict(now, store.Name, receipt.Range)
-		p.table.DeleteSegment(receipt.Range)
+	if other := p.Table.GetSegment(receipt.Range); change.IsMarked && other != nil && !isKnownStitched(other) &&
+		!other.Receipt.Equal(receipt) {
+		p.ResolveConflict(now, store.Name, receipt.Range)
+		p.Table.DeleteSegment(receipt.Range)
 	}
-	if !p.table.AddCopy(now, store, receipt.Range, receipt) {
-		p.table.DeleteCopy(store, receipt.Range)
-		p.resolveConflict(now, store.Name, receipt.Range)
+	if !p.Table.AddCopy(now, store, receipt.Range, receipt) {
+		p.Table.DeleteCopy(store, receipt.Range)
+		p.ResolveConflict(now, store.Name, receipt.Range)
 		return
 	}
 	if !change.HasUnknownOrigin {
-		p.table.GetSegment(receipt.Range).HasKnownOrigin = true
+		p.Table.GetSegment(receipt.Range).HasKnownOrigin = true
 	}
-	p.table.SetSize(receipt.Range, change.SizeBytes)
-	p.table.SetMarked(store, receipt.Range, change.IsMarked)
+	p.Table.SetSize(receipt.Range, change.SizeBytes)
+	p.Table.SetMarked(store, receipt.Range, change.IsMarked)
 }
 
 // setAsideUnknown keeps the files that have appeared in an aligned range from extending the prefix.
-func (p *prefix) setAsideUnknown(now time.Time, index int) {
-	if len(p.table.SetAsideUnknown(index, p.getStitchedLedger())) > 0 {
+func (p *Prefix) setAsideUnknown(now time.Time, index int) {
+	if len(p.Table.SetAsideUnknown(index, p.GetStitchedLedger())) > 0 {
 		p.problems.Add(now, protocol.Problem{
 			Party: protocol.PartyLocalDisk, Message: "a store has segment files above the watermark that it has no record of receiving; they move to its directory found/",
 		}, problemlog.IsAlwaysResolved)
 	}
 }
 
-// resolveConflict handles two different contents for one range. Stitched content
+// ResolveConflict handles two different contents for one range. Stitched content
 // stands. Otherwise neither is trusted, and the range is replayed again.
-func (p *prefix) resolveConflict(now time.Time, source string, ledgers chain.Range) {
-	p.clones.RejectRange(ledgers)
+func (p *Prefix) ResolveConflict(now time.Time, source string, ledgers chain.Range) {
+	p.Clones.RejectRange(ledgers)
 	message := fmt.Sprintf("two different contents exist for segment %s; the stitched one is kept. Meta sources can differ in what no hash covers", ledgers)
 	// A short segment outside every stitched path would otherwise block the upload of the stitched content.
-	held := p.table.GetSegment(ledgers)
-	isUnproven := held != nil && !isKnownStitched(held) && !p.size.IsFull(ledgers)
-	if ledgers.First > p.getStitchedLedger() || isUnproven {
+	held := p.Table.GetSegment(ledgers)
+	isUnproven := held != nil && !isKnownStitched(held) && !p.Size.IsFull(ledgers)
+	if ledgers.First > p.GetStitchedLedger() || isUnproven {
 		message = fmt.Sprintf("two different contents exist for segment %s; both are deleted and the range is replayed again", ledgers)
 		p.rejectSegment(ledgers)
 	}
-	p.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Source: source, Message: message}, ledgers)
+	p.AddProblem(now, protocol.Problem{Party: protocol.PartyReplay, Source: source, Message: message}, ledgers)
 }

@@ -29,8 +29,8 @@ var (
 type networkTrust struct {
 	// urls are the endpoints at the start of the leadership.
 	urls []string
-	// followsReset is true if the leadership began after errAnchorsReset.
-	followsReset bool
+	// isAfterReset is true if the leadership began after errAnchorsReset.
+	isAfterReset bool
 	withdrawal   networktip.Withdrawal
 }
 
@@ -39,7 +39,7 @@ type networkTrust struct {
 // withdrawn tip. Header walks extend anchors, so their ledger decides and not their origin.
 func (l *leader) selectValidAnchors(ctx context.Context, saved []replication.AnchorBatch) (valid [][]chain.Anchor, _ error) {
 	urls := l.record.Settings.NetworkURLs
-	l.trust = networkTrust{urls: urls, followsReset: l.restart.resetsAnchors}
+	l.trust = networkTrust{urls: urls, isAfterReset: l.restart.resetsAnchors}
 	previous := l.record.Anchors
 	isEndpointRemoved := slices.ContainsFunc(previous.NetworkURLs, func(url string) bool { return !slices.Contains(urls, url) })
 	last := trust.MaxLedger
@@ -79,12 +79,12 @@ func (l *leader) checkTrust(now time.Time) error {
 	if !slices.Equal(urls, l.trust.urls) && l.isReportable {
 		return errNetworkChanged
 	}
-	switch conflict := l.workers.anchorConflict; {
+	switch conflict := l.workers.AnchorConflict; {
 	case conflict == nil:
 		return l.checkTipWithdrawal()
-	case len(urls)+len(l.trust.urls) == 0, l.options.isRunBySync() && l.trust.followsReset:
+	case len(urls)+len(l.trust.urls) == 0, l.options.isRunBySync() && l.trust.isAfterReset:
 		return newRefusal("%v", conflict) // Otherwise only a running leader can correct the stored endpoints.
-	case !l.trust.followsReset || now.Sub(l.startTime) > anchorResetInterval:
+	case !l.trust.isAfterReset || now.Sub(l.startTime) > anchorResetInterval:
 		l.restart.resetsAnchors = true
 		return fmt.Errorf("%w: %w", errAnchorsReset, conflict)
 	}
@@ -94,13 +94,13 @@ func (l *leader) checkTrust(now time.Time) error {
 // anchorTip takes the latest view of the network, and anchors its newest checkpoint.
 // It reports false, and keeps the earlier view with an error, if the network is on another chain.
 func (l *leader) anchorTip(now time.Time) bool {
-	l.network.SetStitchedLedger(l.prefix.getStitchedLedger())
+	l.network.SetStitchedLedger(l.prefix.GetStitchedLedger())
 	view := l.network.GetView()
-	if err := cmp.Or(l.prefix.anchors.Check(view.Latest), l.prefix.anchors.Add(view.Checkpoint)); err != nil {
+	if err := cmp.Or(l.prefix.Anchors.Check(view.Latest), l.prefix.Anchors.Add(view.Checkpoint)); err != nil {
 		l.tip.SetRefusal(now, fmt.Errorf("network %s: %w", l.network.Client, err))
 		// A stitched ledger stands. Above it, the anchor may be the wrong one.
-		if conflict, ok := errors.AsType[*trust.ConflictError](err); ok && conflict.Ledger > l.prefix.getStitchedLedger() {
-			l.workers.anchorConflict = l.tip.Err
+		if conflict, ok := errors.AsType[*trust.ConflictError](err); ok && conflict.Ledger > l.prefix.GetStitchedLedger() {
+			l.workers.AnchorConflict = l.tip.Err
 		}
 		l.network.ForgetTip()
 		return false
@@ -112,24 +112,16 @@ func (l *leader) anchorTip(now time.Time) bool {
 	return true
 }
 
-// anchorFloor lets a repair verify the lost ledgers against the header hash of the watermark. Followed
-// ledgers are stitched without an anchor, and the source of trust that supplied them may be gone.
-func (p *prefix) anchorFloor() {
-	if !p.unavailable.IsEmpty() {
-		_ = p.anchors.Add(chain.Anchor{Ledger: p.floor.Ledger, Hash: p.floor.Boundary.HeaderHash}) // It fails only if the ledger has an anchor.
-	}
-}
-
 var errTipWithdrawn = fmt.Errorf("%w: the network no longer reports a ledger that it has reported; "+
 	"an endpoint may have led to another chain", errRestart)
 
 // checkTipWithdrawal returns an error that ends the leadership if its target rests only on a withdrawn answer of the network.
 func (l *leader) checkTipWithdrawal() error {
-	confirmed := max(l.tip.AnsweredLedger, l.prefix.getStitchedLedger(), l.prefix.floor.Ledger, l.workers.verifiedCheckpoint)
+	confirmed := max(l.tip.AnsweredLedger, l.prefix.GetStitchedLedger(), l.prefix.Floor.Ledger, l.workers.VerifiedCheckpoint)
 	if hashes := l.options.TrustedHashes; len(hashes) > 0 {
 		confirmed = max(confirmed, hashes[len(hashes)-1].Ledger)
 	}
-	highest := max(l.tip.Latest.Ledger, l.prefix.anchors.GetHighest(), l.workers.scheduler.GetTip())
+	highest := max(l.tip.Latest.Ledger, l.prefix.Anchors.GetHighest(), l.workers.Scheduler.GetTip())
 	if !l.trust.withdrawal.ApplyView(&l.tip, confirmed < highest) {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package coordinator
+package prefix
 
 import (
 	"fmt"
@@ -21,7 +21,8 @@ const (
 )
 
 // rowChecks holds a segment whose pending merges an earlier release cloned without a proof back, until a store has compared its rows
-// with the previous state file as this node stores it. The worker had the source's copy, and each pending merge excuses the absence of a row.
+// with the previous state file as this node stores it.
+// The worker had the source's copy, and each pending merge excuses the absence of a row.
 // The segment that follows such a one is checked too, since its worker assumed the true pending merges.
 type rowChecks struct {
 	byIndex map[int]*rowCheck // by aligned range
@@ -36,22 +37,22 @@ type rowCheck struct {
 	isPassed    bool
 }
 
-// listUnprovenStates returns protocol.Lease.UnprovenStates for a lease of ledgers. An open-ended lease has no last ledger.
-func (p *prefix) listUnprovenStates(ledgers chain.Range) (checkpoints []chain.Sequence) {
+// ListUnprovenStates returns protocol.Lease.UnprovenStates for a lease of ledgers. An open-ended lease has no last ledger.
+func (p *Prefix) ListUnprovenStates(ledgers chain.Range) (checkpoints []chain.Sequence) {
 	if ledgers.First == 0 {
 		return nil
 	}
-	stitched, startIndex := p.stitcher.GetReceipts(), p.size.Index(ledgers.First)-1
+	stitched, startIndex := p.Stitcher.GetReceipts(), p.Size.Index(ledgers.First)-1
 	if startIndex >= len(stitched) { // The start snapshot may come from a segment that is not stitched yet.
-		for _, segment := range p.table.FindChain(startIndex, inventory.Existing) {
+		for _, segment := range p.Table.FindChain(startIndex, inventory.Existing) {
 			if segment.Receipt != nil && p.hasUnprovenMerges(segment.Receipt) {
-				return []chain.Sequence{p.size.Range(startIndex).Last}
+				return []chain.Sequence{p.Size.Range(startIndex).Last}
 			}
 		}
 	}
 	end := len(stitched)
 	if ledgers.Count() > 0 {
-		end = min(end, p.size.Index(ledgers.Last))
+		end = min(end, p.Size.Index(ledgers.Last))
 	}
 	for index := max(startIndex, 0); index < end; index++ {
 		if p.hasUnprovenMerges(stitched[index]) {
@@ -63,16 +64,16 @@ func (p *prefix) listUnprovenStates(ledgers chain.Range) (checkpoints []chain.Se
 
 // hasUnprovenMerges reports whether the segment of receipt may have pending merges that only a clone source has stated. The first
 // release with clones neither proved nor marked them, so a cloned segment counts as proven only if this leader had it cloned.
-func (p *prefix) hasUnprovenMerges(receipt *chain.Receipt) bool {
+func (p *Prefix) hasUnprovenMerges(receipt *chain.Receipt) bool {
 	isCloned := slices.ContainsFunc(receipt.Provenance, func(run chain.Provenance) bool { return run.ClonedFrom != "" })
-	return stitcher.FindMergeSource(receipt) != "" || isCloned && !p.clones.HasStored(receipt.Range.Last)
+	return stitcher.FindMergeSource(receipt) != "" || isCloned && !p.Clones.HasStored(receipt.Range.Last)
 }
 
 // findOpenRowCheck returns the check that path, the stitchable segments of the aligned range with the given index, has yet to pass, or nil.
-func (p *prefix) findOpenRowCheck(index int, path []*inventory.Segment) *rowCheck {
-	checkpoint := p.size.Range(index).First.Checkpoint()
+func (p *Prefix) findOpenRowCheck(index int, path []*inventory.Segment) *rowCheck {
+	checkpoint := p.Size.Range(index).First.Checkpoint()
 	pathIndex := slices.IndexFunc(path, func(segment *inventory.Segment) bool { return segment.Range.Contains(checkpoint) })
-	if index == 0 || checkpoint <= p.getStitchedLedger() || pathIndex < 0 {
+	if index == 0 || checkpoint <= p.GetStitchedLedger() || pathIndex < 0 {
 		return nil
 	}
 	receipt := path[pathIndex].Receipt
@@ -80,7 +81,7 @@ func (p *prefix) findOpenRowCheck(index int, path []*inventory.Segment) *rowChec
 		return nil
 	}
 	source := stitcher.FindMergeSource(receipt)
-	if stitched := p.stitcher.GetReceipts(); source == "" && index == len(stitched) {
+	if stitched := p.Stitcher.GetReceipts(); source == "" && index == len(stitched) {
 		// After a failure the previous segment is stitched, so the next lease lists it in UnprovenStates.
 		source = stitcher.FindMergeSource(stitched[index-1])
 	}
@@ -98,45 +99,42 @@ func (p *prefix) findOpenRowCheck(index int, path []*inventory.Segment) *rowChec
 	return check
 }
 
-// requestRowChecks asks the holders of the segments that the stitcher waits for.
-func (s *storeSet) requestRowChecks(now time.Time) {
-	p := s.prefix
-	next := len(p.stitcher.GetReceipts())
+// TakeRowChecks returns the segments that the stitcher waits for, and whose holders must be asked to check their rows.
+func (p *Prefix) TakeRowChecks(now time.Time) (due []chain.Range) {
+	next := len(p.Stitcher.GetReceipts())
 	maps.DeleteFunc(p.rowChecks.byIndex, func(index int, _ *rowCheck) bool { return index < next })
-	for index := next; p.rowChecks.isWaiting && index < next+rowCheckWindow; index++ {
-		check := p.findOpenRowCheck(index, p.table.FindStitchableChain(index, p.floor.Ledger))
-		if covered, _ := p.table.GetCoverage(index, inventory.Durable); check != nil && now.Sub(check.requestTime) > rowCheckTimeout {
+	if !p.rowChecks.isWaiting {
+		return nil
+	}
+	for index := next; index < next+rowCheckWindow; index++ {
+		check := p.findOpenRowCheck(index, p.Table.FindStitchableChain(index, p.Floor.Ledger))
+		if check != nil && now.Sub(check.requestTime) > rowCheckTimeout {
 			check.requestTime = now
-			for name, store := range s.members {
-				if store.Condition == inventory.Connected && p.table.HasCopy(store.Store, check.receipt.Range) {
-					s.requestReads(name, func(reads *protocol.ReadRequests) {
-						reads.CheckRows = append(reads.CheckRows, check.receipt.Range)
-					})
-				}
-			}
-		} else if covered < p.size.Range(index).Last {
-			return // The later segments lack a previous one.
+			due = append(due, check.receipt.Range)
+		} else if covered, _ := p.Table.GetCoverage(index, inventory.Durable); covered < p.Size.Range(index).Last {
+			break // The later segments lack a previous one.
 		}
 	}
+	return due
 }
 
-// applyRowChecks has a segment replayed if it lacks a row.
-func (s *storeSet) applyRowChecks(now time.Time, results []protocol.RowCheck) {
-	p := s.prefix
+// ApplyRowChecks has a segment replayed if it lacks a row. It reports whether any of results was awaited.
+func (p *Prefix) ApplyRowChecks(now time.Time, results []protocol.RowCheck) (hasApplied bool) {
 	for _, result := range results {
-		index := p.size.Index(result.Segment.First)
+		index := p.Size.Index(result.Segment.First)
 		check := p.rowChecks.byIndex[index]
-		if check == nil || check.receipt.Range != result.Segment || result.Segment.First.Checkpoint() <= p.getStitchedLedger() {
+		if check == nil || check.receipt.Range != result.Segment || result.Segment.First.Checkpoint() <= p.GetStitchedLedger() {
 			continue
 		}
 		if check.isPassed = result.Failure == ""; !check.isPassed {
 			delete(p.rowChecks.byIndex, index)
 			message := fmt.Sprintf("clone of ledgers %s from %s: %s", result.Segment, check.source, result.Failure)
-			p.addProblem(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message}, result.Segment)
+			p.AddProblem(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message}, result.Segment)
 			p.rejectSegment(result.Segment)
-			p.clones.RejectRange(result.Segment)
+			p.Clones.RejectRange(result.Segment)
 		}
 		p.rowChecks.hasResults = true
-		s.wakeStep.Notify()
+		hasApplied = true
 	}
+	return hasApplied
 }

@@ -1,4 +1,4 @@
-package coordinator
+package prefix
 
 import (
 	"errors"
@@ -22,8 +22,8 @@ func collectReceipts(path []*inventory.Segment) (receipts []*chain.Receipt) {
 }
 
 // extendPrefix stitches the best path of the first uncompleted aligned range. It reports whether another call may stitch more.
-func (p *prefix) extendPrefix(now time.Time) (hasChanged bool, _ error) {
-	index, previous := len(p.stitcher.GetReceipts()), p.stitcher.GetWatermark()
+func (p *Prefix) extendPrefix(now time.Time) (hasChanged bool, _ error) {
+	index, previous := len(p.Stitcher.GetReceipts()), p.Stitcher.GetWatermark()
 	path, evidence := p.choosePath(index)
 	if p.rowChecks.isWaiting = p.findOpenRowCheck(index, path) != nil; p.rowChecks.isWaiting || len(path) == 0 {
 		return false, nil
@@ -31,16 +31,16 @@ func (p *prefix) extendPrefix(now time.Time) (hasChanged bool, _ error) {
 	if p.rejectUntrustedSegment(now, path) {
 		return true, nil
 	}
-	if failure, failed := errors.AsType[*stitcher.BoundaryError](p.stitcher.ExtendWithEvidence(evidence, collectReceipts(path)...)); failed {
+	if failure, failed := errors.AsType[*stitcher.BoundaryError](p.Stitcher.ExtendWithEvidence(evidence, collectReceipts(path)...)); failed {
 		if failure.MayBeEarlier {
 			return true, p.rejectUnproven(now, path, failure)
 		}
 		p.rejectPath(now, path, failure)
 		return true, nil
 	}
-	stitched := p.stitcher.GetWatermark()
-	if stitched.Ledger == path[len(path)-1].Range.Last && stitched.Ledger >= p.floor.Ledger {
-		p.table.MarkStitched(path...)
+	stitched := p.Stitcher.GetWatermark()
+	if stitched.Ledger == path[len(path)-1].Range.Last && stitched.Ledger >= p.Floor.Ledger {
+		p.Table.MarkStitched(path...)
 	}
 	p.updateAvailability(index)
 	p.advanceFloor()
@@ -50,28 +50,28 @@ func (p *prefix) extendPrefix(now time.Time) (hasChanged bool, _ error) {
 // choosePath returns the segments to stitch in the aligned range with index. It omits a segment
 // that passes the stitched ledgers within a checkpoint until a store has read its running digest there,
 // and one with a trusted ledger until a store has read that.
-func (p *prefix) choosePath(index int) (path []*inventory.Segment, evidence stitcher.Evidence) {
-	fixed := p.getStitchedLedger()
+func (p *Prefix) choosePath(index int) (path []*inventory.Segment, evidence stitcher.Evidence) {
+	fixed := p.GetStitchedLedger()
 	readDigest := func(segment *inventory.Segment) *protocol.LedgerHashes {
 		return p.ledgerReads.getHashes(protocol.LedgerQuery{Segment: segment.Receipt.GetSegmentID(), Ledger: fixed})
 	}
-	if p.stitcher.GetWatermark().Ledger < fixed {
-		path = p.table.FindMatchingChain(index, func(segment *inventory.Segment) bool {
-			return segment.IsMarked && segment.Range.Last <= fixed && p.table.IsStitchable(segment, fixed)
+	if p.Stitcher.GetWatermark().Ledger < fixed {
+		path = p.Table.FindMatchingChain(index, func(segment *inventory.Segment) bool {
+			return segment.IsMarked && segment.Range.Last <= fixed && p.Table.IsStitchable(segment, fixed)
 		})
-		if len(path) > 0 && path[len(path)-1].Range.Last == min(fixed, p.size.Range(index).Last) {
+		if len(path) > 0 && path[len(path)-1].Range.Last == min(fixed, p.Size.Range(index).Last) {
 			return path, stitcher.Evidence{IsMarked: true}
 		}
 	}
-	path = p.table.FindMatchingChain(index, func(segment *inventory.Segment) bool {
-		if !p.table.IsStitchable(segment, p.floor.Ledger) {
+	path = p.Table.FindMatchingChain(index, func(segment *inventory.Segment) bool {
+		if !p.Table.IsStitchable(segment, p.Floor.Ledger) {
 			return false
 		}
 		_, isCompared := p.compareTrustedHashes(segment)
-		return (!p.stitcher.NeedsRunningDigest(segment.Range) || readDigest(segment) != nil) && isCompared
+		return (!p.Stitcher.NeedsRunningDigest(segment.Range) || readDigest(segment) != nil) && isCompared
 	})
 	for _, segment := range path {
-		if p.stitcher.NeedsRunningDigest(segment.Range) {
+		if p.Stitcher.NeedsRunningDigest(segment.Range) {
 			evidence.RunningDigest = readDigest(segment).RunningDigest
 		}
 	}
@@ -79,22 +79,23 @@ func (p *prefix) choosePath(index int) (path []*inventory.Segment, evidence stit
 }
 
 // compareRange marks or rejects the segments that have come to replace the stitched ones of a completed aligned range.
-func (p *prefix) compareRange(now time.Time, index int) {
+func (p *Prefix) compareRange(now time.Time, index int) {
 	for {
-		path := p.table.FindChain(index, inventory.Readable)
-		if !slices.ContainsFunc(path, func(segment *inventory.Segment) bool { return !segment.IsStitched }) || path[len(path)-1].Range.Last < p.size.Range(index).Last {
+		path := p.Table.FindChain(index, inventory.Readable)
+		if !slices.ContainsFunc(path, func(segment *inventory.Segment) bool { return !segment.IsStitched }) ||
+			path[len(path)-1].Range.Last < p.Size.Range(index).Last {
 			return
 		}
-		if failure, failed := errors.AsType[*stitcher.BoundaryError](p.stitcher.Compare(collectReceipts(path)...)); failed {
+		if failure, failed := errors.AsType[*stitcher.BoundaryError](p.Stitcher.Compare(collectReceipts(path)...)); failed {
 			p.rejectPath(now, path, failure)
 		} else {
-			p.table.MarkStitched(path...)
+			p.Table.MarkStitched(path...)
 		}
 	}
 }
 
 // rejectPath deletes the segment of path that has caused failure, and those whose running digests cover it.
-func (p *prefix) rejectPath(now time.Time, path []*inventory.Segment, failure *stitcher.BoundaryError) {
+func (p *Prefix) rejectPath(now time.Time, path []*inventory.Segment, failure *stitcher.BoundaryError) {
 	blamed := slices.IndexFunc(path, func(segment *inventory.Segment) bool { return segment.Range == failure.Range })
 	for i, segment := range slices.Backward(path[:blamed+1]) { // A content digest also depends on the earlier segments.
 		if !isKnownStitched(segment) {
@@ -103,8 +104,8 @@ func (p *prefix) rejectPath(now time.Time, path []*inventory.Segment, failure *s
 		}
 	}
 	ledgers := path[blamed].Range
-	p.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Message: failure.Error() + "; it is replayed again"}, ledgers)
-	p.clones.RejectRange(ledgers)
+	p.AddProblem(now, protocol.Problem{Party: protocol.PartyReplay, Message: failure.Error() + "; it is replayed again"}, ledgers)
+	p.Clones.RejectRange(ledgers)
 	rejected := []chain.Range{ledgers}
 	for i := blamed + 1; i < len(path) && !isKnownStitched(path[i]) && slices.Contains(path[i-1].Receipt.CheckpointDigests, path[i].Receipt.PreviousDigest); i++ {
 		rejected = append(rejected, path[i].Range)
@@ -112,27 +113,48 @@ func (p *prefix) rejectPath(now time.Time, path []*inventory.Segment, failure *s
 	for _, ledgers := range rejected {
 		p.rejectSegment(ledgers)
 	}
-	p.updateAvailability(p.size.Index(ledgers.First))
+	p.updateAvailability(p.Size.Index(ledgers.First))
 }
 
 // rejectUnproven handles a failure of path whose cause may be in any unproven aligned range. It rejects the
 // segments there that no leader has marked, such as repairs. If marks single out none, the node cannot continue.
-func (p *prefix) rejectUnproven(now time.Time, path []*inventory.Segment, failure *stitcher.BoundaryError) error {
+func (p *Prefix) rejectUnproven(now time.Time, path []*inventory.Segment, failure *stitcher.BoundaryError) error {
 	segments := slices.Clone(path)
-	for index := len(p.stitcher.GetProvenReceipts()); index < len(p.stitcher.GetReceipts()); index++ {
-		segments = append(segments, p.table.FindChain(index, inventory.Existing)...)
+	for index := len(p.Stitcher.GetProvenReceipts()); index < len(p.Stitcher.GetReceipts()); index++ {
+		segments = append(segments, p.Table.FindChain(index, inventory.Existing)...)
 	}
 	hasMarks := slices.ContainsFunc(segments, isKnownStitched)
 	if segments = slices.DeleteFunc(segments, isKnownStitched); !hasMarks || len(segments) == 0 {
-		return newRefusal("the segments do not give the content digest that was reported: %v", failure)
+		return fmt.Errorf("the segments do not give the content digest that was reported: %w", failure)
 	}
-	p.stitcher.DiscardUnproven()
+	p.Stitcher.DiscardUnproven()
 	for _, segment := range segments {
 		message := fmt.Sprintf("with segment %s, the %s; it is replayed again. Meta sources can differ in what no hash covers", segment.Range, failure.Detail)
-		p.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Message: message}, segment.Range)
-		p.clones.RejectRange(segment.Range)
+		p.AddProblem(now, protocol.Problem{Party: protocol.PartyReplay, Message: message}, segment.Range)
+		p.Clones.RejectRange(segment.Range)
 		p.rejectSegment(segment.Range)
-		p.updateAvailability(p.size.Index(segment.Range.First))
+		p.updateAvailability(p.Size.Index(segment.Range.First))
+	}
+	return nil
+}
+
+// ExtendReceipts stitches those of the ascending receipts that the prefix lacks, up to settledCount aligned ranges.
+func (p *Prefix) ExtendReceipts(receipts []*chain.Receipt, settledCount int) error {
+	if len(p.Stitcher.GetProvenReceipts()) < len(p.Stitcher.GetReceipts()) {
+		p.Stitcher.DiscardUnproven()
+	}
+	p.IsStitchingDue = true
+	for _, receipt := range receipts {
+		index := p.Size.Index(receipt.Range.First)
+		if index >= settledCount {
+			break
+		}
+		if index < len(p.Stitcher.GetReceipts()) {
+			continue
+		}
+		if err := p.Stitcher.ExtendWithEvidence(stitcher.Evidence{IsMarked: true}, receipt); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package coordinator
+package storeset
 
 import (
 	"encoding/json"
@@ -7,16 +7,20 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/coordinator/nodesettings"
 	"ledgersync/internal/coordinator/proposal"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
+// RecordChange is an argument of consensus.Term.Update.
+type RecordChange func(*protocol.Record) error
+
 // maxStoreListBytes is the share of the record that the list of stores may use, which suffices for over 100.
-const maxStoreListBytes = consensus.MaxRecordBytes - nodesettings.MaxSizeBytes - proposal.RecordMarginBytes
+const maxStoreListBytes = proposal.MaxRecordBytes - nodesettings.MaxSizeBytes
 
 func listMemberNames(record *protocol.Record) (names []string) {
 	for _, store := range record.Stores {
@@ -27,8 +31,8 @@ func listMemberNames(record *protocol.Record) (names []string) {
 	return names
 }
 
-// planAddition returns the change that makes name an active member.
-func planAddition(name string) recordChange {
+// PlanAddition returns the change that makes name an active member.
+func PlanAddition(name string) RecordChange {
 	return func(record *protocol.Record) error {
 		if store := record.FindStore(name); store != nil {
 			store.State = protocol.MemberActive
@@ -36,27 +40,27 @@ func planAddition(name string) recordChange {
 		}
 		record.Stores = append(record.Stores, protocol.StoreMember{Member: protocol.Member{Name: name}, State: protocol.MemberActive})
 		if encoded, _ := json.Marshal(record.Stores); len(encoded) > maxStoreListBytes {
-			return newRefusal("the list of the node's stores would take %d bytes, and the limit is %d; reuse the name of a drained one",
+			return refuseChange("the list of the node's stores would take %d bytes, and the limit is %d; reuse the name of a drained one",
 				len(encoded), maxStoreListBytes)
 		}
 		return nil
 	}
 }
 
-// planCancellation returns the change that makes a draining or drained store active again.
-func (s *storeSet) planCancellation(name string) (recordChange, error) {
+// PlanCancellation returns the change that makes a draining or drained store active again.
+func (s *Set) PlanCancellation(name string) (RecordChange, error) {
 	if s.record.FindStore(name) == nil {
-		return nil, newRefusal("store %q is neither a member nor drained; the members are %v", name, listMemberNames(s.record))
+		return nil, refuseChange("store %q is neither a member nor drained; the members are %v", name, listMemberNames(s.record))
 	}
-	return planAddition(name), nil
+	return PlanAddition(name), nil
 }
 
-// planDrain returns the change that starts to move the segments of a connected member. It
+// PlanDrain returns the change that starts to move the segments of a connected member. It
 // removes a disconnected one at once: the drain is the operator's statement that the store is gone.
-func (s *storeSet) planDrain(name string, replicaCount int, discardsLastCopies bool) (recordChange, error) {
+func (s *Set) PlanDrain(name string, replicaCount int, discardsLastCopies bool) (RecordChange, error) {
 	store := s.record.FindStore(name)
 	if store == nil {
-		return nil, newRefusal("store %q is not a member; the members are %v", name, listMemberNames(s.record))
+		return nil, refuseChange("store %q is not a member; the members are %v", name, listMemberNames(s.record))
 	}
 	isConnected := s.sessions[name] != nil
 	// The command repeats its request until the store has left.
@@ -64,7 +68,7 @@ func (s *storeSet) planDrain(name string, replicaCount int, discardsLastCopies b
 		return func(*protocol.Record) error { return nil }, nil
 	}
 	// A running store must not be taken for a gone one. The caller tries again.
-	if !isConnected && time.Since(s.startTime) < peerSilenceTimeout {
+	if !isConnected && time.Since(s.startTime) < timers.PeerSilenceTimeout {
 		return nil, fmt.Errorf("store %s may not have found this leader yet", name)
 	}
 	if err := checkRemainingStores(s.record, name, replicaCount); err != nil {
@@ -73,8 +77,8 @@ func (s *storeSet) planDrain(name string, replicaCount int, discardsLastCopies b
 	next := protocol.MemberRemoved
 	if isConnected {
 		next = protocol.MemberDraining
-		if err := s.checkWritable(replicaCount, name); err != nil {
-			return nil, newRefusal("draining store %s would stop the watermark: without it, %v", name, err)
+		if err := s.CheckWritable(replicaCount, name); err != nil {
+			return nil, refuseChange("draining store %s would stop the watermark: without it, %v", name, err)
 		}
 	} else if !discardsLastCopies {
 		if err := s.checkLastCopies(name); err != nil {
@@ -100,29 +104,29 @@ func checkRemainingStores(record *protocol.Record, name string, replicaCount int
 	if remainingCount >= max(replicaCount, 1) {
 		return nil
 	}
-	return newRefusal("draining store %s would leave %d stores for %d replicas; add a store first, or lower replicas",
+	return refuseChange("draining store %s would leave %d stores for %d replicas; add a store first, or lower replicas",
 		name, remainingCount, replicaCount)
 }
 
 // checkLastCopies refuses the removal of the disconnected store name if it may hold settled ledgers that no connected member has.
-func (s *storeSet) checkLastCopies(name string) error {
+func (s *Set) checkLastCopies(name string) error {
 	missing := s.findLastCopies(name)
 	if missing.IsEmpty() {
 		return nil
 	}
-	return newRefusal("store %s is not connected and may hold the last copies of %d ledgers, starting with %d; start it and "+
+	return refuseChange("store %s is not connected and may hold the last copies of %d ledgers, starting with %d; start it and "+
 		"drain it then, or pass --discard-last-copies to replay them from the sources", name, missing.GetCardinality(), missing.Minimum())
 }
 
 // findLastCopies returns the settled ledgers that the store name may hold, and no other connected member has.
-func (s *storeSet) findLastCopies(name string) *roaring.Bitmap {
+func (s *Set) findLastCopies(name string) *roaring.Bitmap {
 	ledgers := newLedgerSet([]chain.Range{{First: 1, Last: s.getSettled().Ledger}})
 	if store := s.members[name]; store != nil && store.hasInventory {
-		ledgers.And(newLedgerSet(s.prefix.table.ListCopies(store.Store)))
+		ledgers.And(newLedgerSet(s.prefix.Table.ListCopies(store.Store)))
 	}
 	for otherName, store := range s.members {
 		if otherName != name && store.Condition == inventory.Connected {
-			ledgers.AndNot(newLedgerSet(s.prefix.table.ListCopies(store.Store)))
+			ledgers.AndNot(newLedgerSet(s.prefix.Table.ListCopies(store.Store)))
 		}
 	}
 	return ledgers
@@ -130,7 +134,7 @@ func (s *storeSet) findLastCopies(name string) *roaring.Bitmap {
 
 // isNeededAgain reports whether the record has removed the store name at the end of its drain, but other copies were lost
 // during that commit, so that it holds the last ones. It then remains a member, and the next commit resumes its drain.
-func (s *storeSet) isNeededAgain(name string) bool {
+func (s *Set) isNeededAgain(name string) bool {
 	store := s.members[name]
 	if store == nil || !store.isRemovalProposed || store.Condition != inventory.Connected {
 		return false
@@ -146,19 +150,19 @@ func newLedgerSet(ranges []chain.Range) *roaring.Bitmap {
 	return set
 }
 
-// updateDrains marks the draining stores whose segments have all their replicas on other stores.
-func (s *storeSet) updateDrains() {
+// UpdateDrains marks the draining stores whose segments have all their replicas on other stores.
+func (s *Set) UpdateDrains() {
 	p := s.prefix
 	for _, store := range s.members {
 		// The ledgers that are not stitched again yet may be in the inventory that is on the way.
-		awaitsInventory := store.Condition == inventory.Unknown && p.stitcher.GetWatermark().Ledger < p.floor.Ledger
-		store.isDispensable = store.Draining && !awaitsInventory && p.unavailable.IsEmpty() && p.table.IsDispensable(store.Store)
+		awaitsInventory := store.Condition == inventory.Unknown && p.Stitcher.GetWatermark().Ledger < p.Floor.Ledger
+		store.isDispensable = store.Draining && !awaitsInventory && p.IsAvailable() && p.Table.IsDispensable(store.Store)
 	}
 }
 
-// planRemovals returns the stores whose drain ends, and those whose drain resumes, with the next commit. Until the next call, which
+// PlanRemovals returns the stores whose drain ends, and those whose drain resumes, with the next commit. Until the next call, which
 // follows that commit, their copies do not count: a late upload to one of them must not advance the watermark.
-func (s *storeSet) planRemovals() (drainedNames, resumedNames []string) {
+func (s *Set) PlanRemovals() (drainedNames, resumedNames []string) {
 	for name, store := range s.members {
 		state := s.record.FindStore(name).State
 		isDue := store.isDispensable && state == protocol.MemberDraining
@@ -169,7 +173,12 @@ func (s *storeSet) planRemovals() (drainedNames, resumedNames []string) {
 			resumedNames = append(resumedNames, name)
 		}
 		store.isRemovalProposed = isDue || store.isRemovalProposed && state == protocol.MemberRemoved
-		s.prefix.table.SetLeaving(store.Store, isDue || state == protocol.MemberRemoved)
+		s.prefix.Table.SetLeaving(store.Store, isDue || state == protocol.MemberRemoved)
 	}
 	return drainedNames, resumedNames
+}
+
+// refuseChange returns an error after which the caller does not try again.
+func refuseChange(format string, arguments ...any) error {
+	return &transport.RefusedError{Reason: fmt.Sprintf(format, arguments...)}
 }
