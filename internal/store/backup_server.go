@@ -22,7 +22,7 @@ func (c *cloneServer) serveObject(writer http.ResponseWriter, request *http.Requ
 	if idError != nil || err != nil {
 		return newCloneArgumentError("id is %.100q and offset is %.20q, expected CHECKPOINT-HASH and a number of bytes", query.Get("id"), query.Get("offset"))
 	}
-	if segments.GetObjectSize(id) > 0 {
+	if segments.Objects.GetObjectSize(id) > 0 {
 		err := c.sendFile(writer, func(output io.Writer, start func(int64)) error {
 			return segments.WriteObject(id, int64(offset), output, func(sizeBytes int64) { start(sizeBytes - int64(offset)) })
 		})

@@ -101,7 +101,7 @@ func (s *server) newFetchWithMerge(request *http.Request, commitCheckpoint chain
 
 // readOwnObject calls consume, which must verify the hash, with the file of this store's object of a bucket.
 func (s *server) readOwnObject(ctx context.Context, segments *segmentstore.Store, hash chain.Hash, consume func(io.Reader) error) error {
-	err := segments.ReadBucketObject(hash, func(file io.Reader, _ int64) error { return consume(file) })
+	err := segments.Objects.ReadBucketObject(hash, func(file io.Reader, _ int64) error { return consume(file) })
 	if archive.IsWrongBucket(err) {
 		s.reader.StartBucketCheck(ctx, hash)
 	}

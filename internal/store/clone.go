@@ -47,7 +47,7 @@ func (s *server) serveCloneRelay(writer http.ResponseWriter, request *http.Reque
 func (s *server) handleSpareBytes(response http.ResponseWriter, request *http.Request) error {
 	segments, err := s.waitForSegments(request.Context())
 	if err == nil {
-		_, _ = fmt.Fprint(response, segments.GetSpareBytes()) // fails only if the client is gone
+		_, _ = fmt.Fprint(response, segments.Disk.GetSpareBytes()) // fails only if the client is gone
 	}
 	return err
 }

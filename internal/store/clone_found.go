@@ -56,7 +56,7 @@ func (s *server) openFound(isNewDirectory bool) error {
 		s.logger.Info("found segments that are not part of the node; they are used once they are proven", "count", len(found.ListReceipts()))
 	}
 	found.OpenOtherObject = func(_ context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error) {
-		return s.segments.Load().OpenRawObject(id, offset) // of a segment that was set aside
+		return s.segments.Load().Objects.OpenRawObject(id, offset) // of a segment that was set aside
 	}
 	s.found.Store(found)
 	return nil
@@ -107,7 +107,7 @@ func (s *server) releaseFoundFile(segments *segmentstore.Store, file clonesource
 		if isStitched, err := s.hasStitchedContent(receipt); err != nil {
 			return false
 		} else if !isStitched {
-			dispose = segments.MoveToForeign
+			dispose = segments.Foreign.MoveFile
 		}
 	}
 	if err := dispose(file.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -13,6 +13,7 @@ import (
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store/localdisk"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
@@ -96,7 +97,7 @@ func (q *copyQueue) runCopy(ctx context.Context, copySegment func() error) error
 	defer q.mutex.Unlock()
 	if now := time.Now(); err == nil {
 		q.failureCount = 0
-	} else if segmentstore.IsWriteFailure(err) && !now.Before(q.resumeTime) {
+	} else if localdisk.IsWriteFailure(err) && !now.Before(q.resumeTime) {
 		q.failureCount++
 		q.resumeTime = now.Add(wait.ComputeBackoff(minWriteBackoff, maxWriteBackoff, q.failureCount))
 	}
@@ -145,7 +146,7 @@ func (s *server) copySegment(ctx context.Context, segments *segmentstore.Store, 
 				return s.putSegment(segments, originCopy, content, sizeBytes)
 			})
 		}
-		if err == nil || errors.Is(err, storeclient.ErrDiskFull) || segmentstore.IsWriteFailure(err) {
+		if err == nil || errors.Is(err, storeclient.ErrDiskFull) || localdisk.IsWriteFailure(err) {
 			return err
 		}
 		err = fmt.Errorf("fetch from %s: %w", source.Name, err)

@@ -23,7 +23,7 @@ const (
 
 func (s *server) startMaintenance() {
 	s.startPeriodic(flushInterval, s.releaseFoundFiles)
-	s.startPeriodic(recheckInterval, (*segmentstore.Store).ReportNewForeign)
+	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) { segments.Foreign.ReportNewFiles() })
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
 	s.startPeriodic(flushInterval, (*segmentstore.Store).FlushChecksums)
 	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
@@ -32,10 +32,10 @@ func (s *server) startMaintenance() {
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.reader.ProbePeers(s.ctx) })
 	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) {
-		if count := segments.ConvertSegments(s.ctx); count > 0 {
-			s.logger.Info("segments converted to the present format", "count", count, "remaining", segments.CountUnconverted())
+		if count := s.converter.ConvertSegments(s.ctx); count > 0 {
+			s.logger.Info("segments converted to the present format", "count", count, "remaining", s.converter.CountUnconverted())
 		}
-		if segments.CountUnconverted() > 0 { // They have failed.
+		if s.converter.CountUnconverted() > 0 { // They have failed.
 			wait.Sleep(s.ctx, s.options.ScrubInterval)
 		}
 	})

@@ -163,6 +163,7 @@ func (s *server) openSegments(identity protocol.Identity) error {
 		return err
 	}
 	s.hasSetAside.Store(true) // Open may have.
+	s.converter = segmentstore.NewConverter(segments)
 	s.reader.SetSegments(segments)
 	s.segments.Store(segments)
 	close(s.hasIdentity)

@@ -74,16 +74,16 @@ func registerMetrics(s *server) (*metrics, error) {
 			return float64(storedBytes)
 		}),
 		newGauge("unconverted_segments", "Segments that may still have an earlier format version, or no checksum file.", func(segments *segmentstore.Store) float64 {
-			return float64(segments.CountUnconverted())
+			return float64(s.converter.CountUnconverted())
 		}),
 		newGauge("unindexed_segments", "Segments whose index run is still to be rebuilt.", func(segments *segmentstore.Store) float64 {
 			return float64(segments.CountUnindexed())
 		}),
 		newGauge("free_bytes", "Free bytes on the store's disk.", func(segments *segmentstore.Store) float64 {
-			return float64(segments.GetSpace().FreeBytes)
+			return float64(segments.Disk.GetSpace().FreeBytes)
 		}),
 		newGauge("disk_full", "1 while the store refuses uploads for lack of space.", func(segments *segmentstore.Store) float64 {
-			if errors.Is(segments.GetSpace().FullError, storeclient.ErrDiskFull) {
+			if errors.Is(segments.Disk.GetSpace().FullError, storeclient.ErrDiskFull) {
 				return 1
 			}
 			return 0

@@ -9,6 +9,7 @@ import (
 
 	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/objectfiles"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
@@ -57,7 +58,7 @@ func (s *server) serveObjectProduction(response http.ResponseWriter, request *ht
 		return err
 	}
 	keepAlive.Stop()
-	_, _ = fmt.Fprint(response, segments.GetObjectSize(id)) // fails only if the client is gone
+	_, _ = fmt.Fprint(response, segments.Objects.GetObjectSize(id)) // fails only if the client is gone
 	return nil
 }
 
@@ -65,7 +66,7 @@ func (s *server) serveObjectProduction(response http.ResponseWriter, request *ht
 func (s *server) joinProduction(segments *segmentstore.Store, key objectTaskKey, isRequired bool) (_ *objectTask, leave func()) {
 	return s.joinObjectTask(key, isRequired, func(ctx context.Context, task *objectTask) error {
 		switch {
-		case segments.HoldsObject(key.id):
+		case segments.Objects.HoldsObject(key.id):
 			return nil
 		case key.peerAddress == "":
 			return s.encodeObject(segments, key.id, task)
@@ -80,7 +81,7 @@ func (s *server) encodeObject(segments *segmentstore.Store, id segment.ObjectID,
 		if sizeBytes := bucket.SizeBytes(); !segment.NeedsObject(sizeBytes) {
 			return fmt.Errorf("bucket %s has %d bytes so far, too few for an object", id.Hash, sizeBytes)
 		}
-		return segments.CreateObject(id, 0, func(file io.Writer) error {
+		return segments.Objects.CreateObject(id, 0, func(file io.Writer) error {
 			close(task.started)
 			return s.runScheduled(priorityObject, file, func(output io.Writer) error { return encodeBucket(output, bucket) })
 		})
@@ -90,11 +91,11 @@ func (s *server) encodeObject(segments *segmentstore.Store, id segment.ObjectID,
 // copyProducedObject returns no error of the peer, which would read as one of this store.
 func (s *server) copyProducedObject(ctx context.Context, segments *segmentstore.Store, key objectTaskKey) error {
 	err := s.client.FetchProducedObject(ctx, key.peerAddress, key.id.String(), func(pages io.Reader, sizeBytes int64) error {
-		return segments.ReceiveObject(key.id, sizeBytes, pages)
+		return segments.Objects.ReceiveObject(key.id, sizeBytes, pages)
 	})
 	if err == nil {
 		return nil
-	} else if fullError := segments.GetSpace().FullError; fullError != nil {
+	} else if fullError := segments.Disk.GetSpace().FullError; fullError != nil {
 		return fullError
 	}
 	return errors.New(err.Error())
@@ -119,28 +120,28 @@ func (s *server) handleProducedObject(response http.ResponseWriter, request *htt
 // openProducedObject returns the file of an object. If there is none, it starts the encoding.
 func (s *server) openProducedObject(
 	ctx context.Context, segments *segmentstore.Store, id segment.ObjectID,
-) (segmentstore.ObjectFile, error) {
-	if file, err := segments.OpenObjectFile(id, false); err == nil {
+) (objectfiles.ObjectFile, error) {
+	if file, err := segments.Objects.OpenObjectFile(id, false); err == nil {
 		return file, nil
 	}
 	task, leave := s.joinProduction(segments, objectTaskKey{id: id}, true)
 	defer leave()
 	select {
 	case <-task.started:
-		if file, err := segments.OpenObjectFile(id, false); err == nil {
+		if file, err := segments.Objects.OpenObjectFile(id, false); err == nil {
 			return file, nil
 		}
 	case <-task.done:
 	case <-ctx.Done():
 	}
 	if err := task.waitForResult(ctx); err != nil {
-		return segmentstore.ObjectFile{}, err
+		return objectfiles.ObjectFile{}, err
 	}
-	return segments.OpenObjectFile(id, true)
+	return segments.Objects.OpenObjectFile(id, true)
 }
 
 // sendObjectFile writes the reply that storeclient.ProducedSuffix describes.
-func sendObjectFile(ctx context.Context, output io.Writer, flush func() error, file segmentstore.ObjectFile) error {
+func sendObjectFile(ctx context.Context, output io.Writer, flush func() error, file objectfiles.ObjectFile) error {
 	if _, err := output.Write(storeclient.AppendFrameSize(nil, file.SizeBytes)); err != nil {
 		return err
 	}
@@ -180,7 +181,7 @@ func sendFrame(output io.Writer, content *io.SectionReader) error {
 func (s *server) handleObjectProgress(response http.ResponseWriter, request *http.Request) error {
 	id, segments, err := s.beginObjectRequest(request)
 	if err == nil {
-		_, _ = fmt.Fprint(response, segments.GetObjectProgress(id)) // fails only if the client is gone
+		_, _ = fmt.Fprint(response, segments.Objects.GetObjectProgress(id)) // fails only if the client is gone
 	}
 	return err
 }

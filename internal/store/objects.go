@@ -37,8 +37,8 @@ func (s *server) handleObjectOffset(response http.ResponseWriter, request *http.
 	}
 	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A large object takes long to reread.
 	offset := parsed.number
-	if !parsed.segments.HoldsObject(parsed.id) {
-		offset = parsed.segments.GetObjectOffset(parsed.id, parsed.number)
+	if !parsed.segments.Objects.HoldsObject(parsed.id) {
+		offset = parsed.segments.Objects.GetObjectOffset(parsed.id, parsed.number)
 	}
 	keepAlive.Stop()
 	_, _ = fmt.Fprint(response, offset) // fails only if the client is gone
@@ -50,7 +50,7 @@ func (s *server) handleObjectUpload(request *http.Request, body io.Reader) error
 	if err != nil {
 		return err
 	}
-	return s.handlePutError(parsed.segments.PutTrustedObject(parsed.id, parsed.number, parsed.number+request.ContentLength, body))
+	return s.handlePutError(parsed.segments.Objects.PutTrustedObject(parsed.id, parsed.number, parsed.number+request.ContentLength, body))
 }
 
 func (s *server) handleObject(response http.ResponseWriter, request *http.Request) error {
@@ -70,7 +70,7 @@ func (s *server) handleObjectList(response http.ResponseWriter, request *http.Re
 	}
 	ids, err := segments.ListObjects(ledgers)
 	for _, id := range ids {
-		_, _ = fmt.Fprintln(response, id, segments.GetObjectSize(id)) // fails only if the client is gone
+		_, _ = fmt.Fprintln(response, id, segments.Objects.GetObjectSize(id)) // fails only if the client is gone
 	}
 	return err
 }
@@ -83,10 +83,10 @@ func (s *server) copyObjects(ctx context.Context, segments *segmentstore.Store, 
 	}
 	for name, sizeBytes := range sizes {
 		id, err := segment.ParseObjectID(name)
-		if err == nil && !segments.HoldsObject(id) {
-			offset := segments.GetObjectOffset(id, sizeBytes)
+		if err == nil && !segments.Objects.HoldsObject(id) {
+			offset := segments.Objects.GetObjectOffset(id, sizeBytes)
 			err = s.client.FetchObject(ctx, address, name, offset, func(content io.Reader) error {
-				return s.handlePutError(segments.PutTrustedObject(id, offset, sizeBytes, content))
+				return s.handlePutError(segments.Objects.PutTrustedObject(id, offset, sizeBytes, content))
 			})
 		}
 		if err != nil {

@@ -185,10 +185,10 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 		}
 		return
 	}
-	space := segments.GetSpace()
+	space := segments.Disk.GetSpace()
 	_, storedBytes := segments.GetUsage()
 	report.FreeBytes, report.StoredBytes = space.FreeBytes, uint64(storedBytes)
-	report.Disk.HasWriteFailure = segments.HasWriteFailure()
+	report.Disk.HasWriteFailure = segments.Disk.HasWriteFailure()
 	if space.FullError != nil {
 		report.Disk.HasBlockedWrite = errors.Is(space.FullError, vfs.ErrBlocked)
 		report.Disk.IsFull = !report.Disk.HasBlockedWrite

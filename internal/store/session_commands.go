@@ -136,7 +136,7 @@ func (s *session) removeSegments(segments *segmentstore.Store, requests protocol
 		segments.RemoveForeign(ledgers)
 	}
 	if len(requests.Foreign) > 0 {
-		segments.ReportForeign()
+		segments.Foreign.ReportFiles()
 		s.reader.ClearCache()
 	}
 }

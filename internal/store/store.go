@@ -120,6 +120,7 @@ type server struct {
 	replicaCount  atomic.Int32 // 0 until the first settings
 	copies        *copyQueue
 	mergeProver   atomic.Pointer[mergeProver] // set before segments
+	converter     *segmentstore.Converter     // likewise
 	// metaMemory is not the budget of peers, since a request for stitched meta reads from them.
 	metaMemory *admission.Budget
 	// relayedSources holds the clonesource.Source of each URL that a worker has asked for.

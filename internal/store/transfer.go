@@ -48,7 +48,7 @@ const backlogPerObjectByte = 2 * time.Nanosecond
 func (s *server) handleBacklog(response http.ResponseWriter, _ *http.Request) error {
 	backlog := s.credits.getMeanAge()
 	if segments := s.segments.Load(); segments != nil {
-		backlog = max(backlog, time.Duration(segments.GetLargestTransferBytes())*backlogPerObjectByte)
+		backlog = max(backlog, time.Duration(segments.Objects.GetLargestTransferBytes())*backlogPerObjectByte)
 	}
 	_, _ = fmt.Fprint(response, int64(backlog)) // fails only if the client is gone
 	return nil

@@ -129,7 +129,7 @@ func (s derivationSource) CheckSegment(ctx context.Context, checkpoint chain.Seq
 // GetSpareBytes returns the disk space that the store does not reserve, or 0 before it has opened its segments.
 func (r *Reader) GetSpareBytes() int64 {
 	if local := r.local.Load(); local != nil {
-		return local.segments.GetSpareBytes()
+		return local.segments.Disk.GetSpareBytes()
 	}
 	return 0
 }

@@ -58,11 +58,11 @@ type readLayoutReply struct{ Layout *segment.ArchiveLayout }
 var readLayoutOperation = operation[segment.ObjectID, readLayoutReply]{"ReadLayout", execution.readLayout}
 
 func (e execution) readLayout(id *segment.ObjectID) (*readLayoutReply, error) {
-	objectBytes := e.segments.GetObjectSize(*id)
+	objectBytes := e.segments.Objects.GetObjectSize(*id)
 	if objectBytes == 0 || e.segments.Read(id.Checkpoint, func(*segment.Reader) error { return nil }) != nil {
 		return nil, segmentstore.ErrNotHeld
 	}
-	if layout := e.segments.LoadArchiveLayout(*id); layout != nil {
+	if layout := e.segments.Objects.LoadArchiveLayout(*id); layout != nil {
 		return &readLayoutReply{layout}, nil
 	}
 	m := e.reader.layouts

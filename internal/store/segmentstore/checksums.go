@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
 )
@@ -57,28 +59,44 @@ func (u *unsavedChecksums) remove(held *entry) {
 	delete(u.byEntry, held)
 }
 
-func (s *Store) getChecksumDirectory() string {
-	return filepath.Join(s.options.Directory, checksumDirectoryName)
-}
-
-func (s *Store) getChecksumPath(held *entry) string {
-	return filepath.Join(s.getChecksumDirectory(), strings.TrimSuffix(held.getName(), segmentSuffix)+checksumSuffix)
-}
-
 // computeChecksumTrailer returns the end of the checksum file of held.
 func computeChecksumTrailer(held *entry, checksums segment.PageChecksums) []byte {
 	seed := crc32.Checksum([]byte(held.getName()), castagnoliTable)
 	return binary.LittleEndian.AppendUint32(nil, crc32.Update(seed, castagnoliTable, checksums))
 }
 
+// checksumFiles keeps the page checksums of the members of table. It is safe for concurrent use.
+type checksumFiles struct {
+	fileSystem vfs.FS
+	directory  string
+	table      *entryTable
+	unsaved    unsavedChecksums
+	// proofSlots is not contentChecker.slots, since a holder of those may call loadChecksums.
+	proofSlots *semaphore.Weighted
+}
+
+func newChecksumFiles(options Options, table *entryTable) *checksumFiles {
+	return &checksumFiles{
+		fileSystem: options.FS, directory: filepath.Join(options.Directory, checksumDirectoryName), table: table,
+		unsaved: unsavedChecksums{byEntry: map[*entry]segment.PageChecksums{}}, proofSlots: newCheckSlots(options.CheckMemoryBytes),
+	}
+}
+
+// FlushChecksums writes the checksum files of new segments. After a failed write, the next call tries again.
+func (s *Store) FlushChecksums() { s.checksums.flush() }
+
+func (c *checksumFiles) getChecksumPath(held *entry) string {
+	return filepath.Join(c.directory, strings.TrimSuffix(held.getName(), segmentSuffix)+checksumSuffix)
+}
+
 // bindChecksums returns source, the reader of the file of held, with the checksums of held. Its first read loads them.
-func (s *Store) bindChecksums(held *entry, source *segment.Reader) *segment.Reader {
+func (c *checksumFiles) bindChecksums(held *entry, source *segment.Reader) *segment.Reader {
 	var loaded atomic.Pointer[segment.PageChecksums]
 	return source.WithPageChecksums(func() (segment.PageChecksums, error) {
 		if checksums := loaded.Load(); checksums != nil {
 			return *checksums, nil
 		}
-		checksums, err := s.loadChecksums(held, source)
+		checksums, err := c.loadChecksums(held, source)
 		if err == nil {
 			loaded.Store(&checksums)
 		}
@@ -88,52 +106,51 @@ func (s *Store) bindChecksums(held *entry, source *segment.Reader) *segment.Read
 
 // loadChecksums returns the checksums of held. If there are none, it proves those of source by the hashes of its content.
 // So it does for those of another file of the same name, which a rewrite or a repair has replaced.
-func (s *Store) loadChecksums(held *entry, source *segment.Reader) (segment.PageChecksums, error) {
+func (c *checksumFiles) loadChecksums(held *entry, source *segment.Reader) (segment.PageChecksums, error) {
 	held.checksumMutex.Lock()
 	defer held.checksumMutex.Unlock()
-	if checksums := s.unsaved.get(held); checksums != nil && source.MatchesProvenancePages(checksums) {
+	if checksums := c.unsaved.get(held); checksums != nil && source.MatchesProvenancePages(checksums) {
 		return checksums, nil
 	}
-	if content, err := vfs.ReadFile(s.options.FS, s.getChecksumPath(held)); err == nil && len(content) > crc32.Size {
+	if content, err := vfs.ReadFile(c.fileSystem, c.getChecksumPath(held)); err == nil && len(content) > crc32.Size {
 		checksums := content[:len(content)-crc32.Size]
 		if bytes.HasSuffix(content, computeChecksumTrailer(held, checksums)) && source.MatchesProvenancePages(checksums) {
 			return checksums, nil
 		}
 	}
 	ctx := context.Background() // The proof outlasts a request that times out, so that its retry succeeds.
-	if err := s.proofSlots.Acquire(ctx, 1); err != nil {
+	if err := c.proofSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.proofSlots.Release(1)
+	defer c.proofSlots.Release(1)
 	checksums, err := source.ProvePageChecksums(func(source *segment.Reader) error { return source.CheckContent(ctx) })
 	if err == nil {
-		s.unsaved.add(held, checksums)
+		c.unsaved.add(held, checksums)
 	}
 	return checksums, err
 }
 
-// FlushChecksums writes the checksum files of new segments. After a failed write, the next call tries again.
-func (s *Store) FlushChecksums() {
-	s.unsaved.mutex.Lock()
-	unsaved := maps.Clone(s.unsaved.byEntry)
-	s.unsaved.mutex.Unlock()
+func (c *checksumFiles) flush() {
+	c.unsaved.mutex.Lock()
+	unsaved := maps.Clone(c.unsaved.byEntry)
+	c.unsaved.mutex.Unlock()
 	if len(unsaved) == 0 {
 		return
 	}
-	err := s.options.FS.MkdirAll(s.getChecksumDirectory())
+	err := c.fileSystem.MkdirAll(c.directory)
 	for held, checksums := range unsaved {
-		isMember := s.findExact(held.id.Range) == held
+		isMember := c.table.isMember(held)
 		if isMember && err == nil {
-			err = s.writeChecksums(held, checksums)
+			err = c.writeChecksums(held, checksums)
 		}
 		if !isMember || err == nil {
-			s.unsaved.remove(held)
+			c.unsaved.remove(held)
 		}
 	}
 }
 
-func (s *Store) writeChecksums(held *entry, checksums segment.PageChecksums) error {
-	file, err := s.options.FS.Create(s.getChecksumPath(held))
+func (c *checksumFiles) writeChecksums(held *entry, checksums segment.PageChecksums) error {
+	file, err := c.fileSystem.Create(c.getChecksumPath(held))
 	if err != nil {
 		return err
 	}
@@ -141,14 +158,16 @@ func (s *Store) writeChecksums(held *entry, checksums segment.PageChecksums) err
 	return errors.Join(err, file.Close())
 }
 
-// removeOrphanChecksums deletes the checksum files without a segment.
-func (s *Store) removeOrphanChecksums() {
-	names, _ := s.options.FS.List(s.getChecksumDirectory()) // absent before the first flush
+// removeOrphans deletes the checksum files without a segment.
+func (c *checksumFiles) removeOrphans() {
+	names, _ := c.fileSystem.List(c.directory) // absent before the first flush
 	for _, name := range names {
-		if file, isValid := parseName(strings.TrimSuffix(name, checksumSuffix) + segmentSuffix); isValid {
-			if held := s.findExact(file.id.Range); held == nil || held.id != file.id || held.sizeBytes != file.sizeBytes {
-				_ = s.options.FS.Remove(s.getChecksumPath(file)) // The next call tries again.
-			}
+		file, isValid := parseName(strings.TrimSuffix(name, checksumSuffix) + segmentSuffix)
+		if !isValid {
+			continue
+		}
+		if held := c.table.findByID(file.id); held == nil || held.sizeBytes != file.sizeBytes {
+			_ = c.fileSystem.Remove(c.getChecksumPath(file)) // The next call tries again.
 		}
 	}
 }

@@ -51,7 +51,7 @@ func TestPageOfAnotherSegmentIsNeverServed(t *testing.T) {
 				fileSystem, page := memfs.New(), otherFile[offset:][:pageBytes]
 				s := openTestStore(t, fileSystem, testChainIdentity)
 				requireNoError(t, s.Put(bytes.NewReader(file), 0))
-				stored, err := fileSystem.OpenReadWrite(s.getPath(s.findExact(ledgers)))
+				stored, err := fileSystem.OpenReadWrite(s.files.getPath(s.table.findExact(ledgers)))
 				requireNoError(t, err)
 				_, err = stored.WriteAt(page, int64(offset))
 				requireNoError(t, errors.Join(err, stored.Close()))
@@ -86,7 +86,7 @@ func TestChecksumFileSavesTheProofAndIsRemovedWithItsSegment(t *testing.T) {
 	requireNoError(t, errors.Join(s.Put(bytes.NewReader(source.WriteSegment(t, source.GetRange())), 0), s.Close()))
 	s = openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
-	if requireNoError(t, s.VerifySegment(t.Context(), source.GetRange())); s.unsaved.sizeBytes > 0 {
+	if requireNoError(t, s.VerifySegment(t.Context(), source.GetRange())); s.checksums.unsaved.sizeBytes > 0 {
 		t.Error("the checksums were proven again")
 	}
 	for _, expected := range []int{1, 0} {
@@ -103,7 +103,7 @@ func TestChecksumFileOfAReplacedFileIsIgnored(t *testing.T) {
 	ledgers := source.GetRange()
 	s := openTestStore(t, fileSystem, testChainIdentity)
 	requireNoError(t, s.Put(bytes.NewReader(source.WriteClonedSegment(t, ledgers, "https://a.example")), 0))
-	path := s.getPath(s.findExact(ledgers))
+	path := s.files.getPath(s.table.findExact(ledgers))
 	requireNoError(t, s.Close())
 	// This is the state after a kill between the rename of a rewritten file and FlushChecksums.
 	requireNoError(t, vfs.WriteFile(fileSystem, path, source.WriteClonedSegment(t, ledgers, "https://b.example")))
@@ -129,7 +129,7 @@ func BenchmarkPageChecksums(b *testing.B) {
 	})
 	requireNoError(b, s.Put(bytes.NewReader(file), 0))
 	s.FlushChecksums()
-	held := s.findExact(ledgers)
+	held := s.table.findExact(ledgers)
 	runReads := func(name string, prepare func()) {
 		b.Run(name, func(b *testing.B) {
 			for sequence := chain.Sequence(1); b.Loop(); sequence = sequence%ledgers.Last + 1 {
@@ -145,7 +145,7 @@ func BenchmarkPageChecksums(b *testing.B) {
 	runReads("open-and-read", func() { s.handles.remove(held) })
 	runReads("prove-and-read", func() {
 		s.handles.remove(held)
-		s.unsaved.remove(held)
-		_ = s.options.FS.Remove(s.getChecksumPath(held))
+		s.checksums.unsaved.remove(held)
+		_ = s.options.FS.Remove(s.checksums.getChecksumPath(held))
 	})
 }

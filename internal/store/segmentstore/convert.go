@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -14,13 +15,27 @@ import (
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store/objectfiles"
 )
 
 // conversionCoreDivisor leaves most cores to queries.
 const conversionCoreDivisor = 4
 
+// Converter is the migration of a store's segments to the current format. It runs beside the store, which does not depend on it.
+type Converter struct {
+	store            *Store
+	unconvertedCount atomic.Int64
+
+	startMutex   sync.Mutex // held to start a conversion
+	running      sync.WaitGroup
+	runningBytes atomic.Int64 // of the segments that are being converted
+}
+
+// NewConverter returns the converter of store, which must have no other.
+func NewConverter(store *Store) *Converter { return &Converter{store: store} }
+
 // CountUnconverted returns the number of segments that may still have an earlier format version.
-func (s *Store) CountUnconverted() int { return int(s.unconvertedCount.Load()) }
+func (c *Converter) CountUnconverted() int { return int(c.unconvertedCount.Load()) }
 
 // ConvertSegments rewrites each segment of an earlier format version or with the key of a clone source, and returns how many it
 // has replaced. Each needs free space for only itself, and one that fails is left for the next call.
@@ -28,12 +43,14 @@ func (s *Store) CountUnconverted() int { return int(s.unconvertedCount.Load()) }
 //
 // Order: write and sync the objects and the new file, check them, rename the file,
 // sync the directory, delete the old file. Open keeps either file if it finds both.
-func (s *Store) ConvertSegments(ctx context.Context) (convertedCount int) {
-	if !s.mayHaveOldFormat.Swap(false) {
+func (c *Converter) ConvertSegments(ctx context.Context) (convertedCount int) {
+	s := c.store
+	hasWork := s.hasUncheckedFormat.Swap(false)
+	if !hasWork {
 		return 0
 	}
-	entries := slices.DeleteFunc(s.listEntries(), func(held *entry) bool { return held.isCurrentFormat.Load() })
-	s.unconvertedCount.Store(int64(len(entries)))
+	entries := slices.DeleteFunc(s.table.listEntries(), func(held *entry) bool { return held.isCurrentFormat.Load() })
+	c.unconvertedCount.Store(int64(len(entries)))
 	var replacedCount atomic.Int64
 	var firstError atomic.Pointer[error]
 	var group errgroup.Group
@@ -43,50 +60,52 @@ func (s *Store) ConvertSegments(ctx context.Context) (convertedCount int) {
 			break
 		}
 		group.Go(func() error {
-			isReplaced, err := s.convertSegment(ctx, held)
+			isReplaced, err := c.convertSegment(ctx, held)
 			if isReplaced {
 				replacedCount.Add(1)
 			}
 			if err == nil || errors.Is(err, ErrNotHeld) {
-				s.unconvertedCount.Add(-1)
+				c.unconvertedCount.Add(-1)
 			} else {
-				firstError.CompareAndSwap(nil, new(fmt.Errorf("convert segment %s to format version %d: %w", held.id.Range, segment.FormatVersion, err)))
+				err = fmt.Errorf("convert segment %s to format version %d: %w", held.id.Range, segment.FormatVersion, err)
+				firstError.CompareAndSwap(nil, &err)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // No function returns an error.
 	if err := firstError.Load(); err != nil && ctx.Err() == nil {
-		s.mayHaveOldFormat.Store(true)
-		s.reportProblem(nil, *err)
+		s.hasUncheckedFormat.Store(true)
+		s.problems.report(nil, *err)
 	}
 	return int(replacedCount.Load())
 }
 
-func (s *Store) convertSegment(ctx context.Context, held *entry) (isReplaced bool, _ error) {
-	opened, err := s.openFile(s.getPath(held), held) // The result of a conversion is checked, so its source needs no proof.
+func (c *Converter) convertSegment(ctx context.Context, held *entry) (isReplaced bool, _ error) {
+	s := c.store
+	opened, err := s.files.openFile(s.files.getPath(held), held) // The result of a conversion is checked, so its source needs no proof.
 	if err != nil {
 		return false, s.handleReadError(held, err)
 	}
 	defer opened.release()
 	if opened.reader.Info().FormatVersion == segment.FormatVersion && !opened.reader.HasUnredactedSource() {
-		_, err := s.loadChecksums(held, opened.reader) // so that no query waits for their proof
+		_, err := s.checksums.loadChecksums(held, opened.reader) // so that no query waits for their proof
 		held.isCurrentFormat.Store(err == nil)
 		return false, s.handleReadError(held, err)
 	}
 	if opened.reader.HasUnredactedSource() { // Its pages are copied as they are.
-		opened.reader = s.bindChecksums(held, opened.reader)
+		opened.reader = s.checksums.bindChecksums(held, opened.reader)
 	}
-	release, err := s.reserveConversionSpace(held.sizeBytes)
+	release, err := c.reserveConversionSpace(held.sizeBytes)
 	if err != nil {
 		return false, err
 	}
 	defer release()
-	temporaryPath := filepath.Join(s.segmentDirectory, s.getTemporaryName())
-	added, checksums, err := s.writeConverted(ctx, opened.reader, temporaryPath)
+	temporaryPath := filepath.Join(s.files.directory, s.Disk.NewTemporaryName())
+	added, checksums, err := c.writeConverted(ctx, opened.reader, temporaryPath)
 	if err == nil {
 		added.id = held.id
-		err = s.replaceEntry(held, added, temporaryPath, checksums)
+		err = c.replaceEntry(held, added, temporaryPath, checksums)
 	}
 	if err != nil {
 		_ = s.options.FS.Remove(temporaryPath) // otherwise the next Open removes it
@@ -99,52 +118,50 @@ func (s *Store) convertSegment(ctx context.Context, held *entry) (isReplaced boo
 }
 
 // reserveConversionSpace waits until sizeBytes fit beside the conversions in progress, and fails if they do not fit alone.
-func (s *Store) reserveConversionSpace(sizeBytes int64) (release func(), _ error) {
-	s.conversionMutex.Lock()
-	defer s.conversionMutex.Unlock()
+func (c *Converter) reserveConversionSpace(sizeBytes int64) (release func(), _ error) {
+	s := c.store
+	c.startMutex.Lock()
+	defer c.startMutex.Unlock()
 	for {
-		otherBytes := s.conversionBytes.Load()
+		otherBytes := c.runningBytes.Load()
 		freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory)
-		if err != nil || freeBytes >= s.computeRequiredBytes(otherBytes+sizeBytes) { // If it is unknown, the write decides.
+		if err != nil || freeBytes >= s.Disk.ComputeRequiredBytes(otherBytes+sizeBytes) { // If it is unknown, the write decides.
 			break
 		}
 		if otherBytes == 0 {
-			return nil, fmt.Errorf("it needs %d free bytes in %s", s.computeRequiredBytes(sizeBytes), s.options.Directory)
+			return nil, fmt.Errorf("it needs %d free bytes in %s", s.Disk.ComputeRequiredBytes(sizeBytes), s.options.Directory)
 		}
-		s.conversions.Wait()
+		c.running.Wait()
 	}
-	s.conversionBytes.Add(sizeBytes)
-	s.conversions.Add(1)
+	c.runningBytes.Add(sizeBytes)
+	c.running.Add(1)
 	return func() {
-		s.conversionBytes.Add(-sizeBytes)
-		s.conversions.Done()
+		c.runningBytes.Add(-sizeBytes)
+		c.running.Done()
 	}, nil
 }
 
 // writeConverted leaves a checked and synced conversion of source at path, and publishes its objects.
-func (s *Store) writeConverted(ctx context.Context, source *segment.Reader, path string) (*entry, segment.PageChecksums, error) {
+func (c *Converter) writeConverted(ctx context.Context, source *segment.Reader, path string) (*entry, segment.PageChecksums, error) {
+	s := c.store
 	file, err := s.options.FS.Create(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer file.Close() // Sync has reported any write error
-	type pendingObject struct {
-		id   segment.ObjectID
-		path string
-		file vfs.File
-	}
-	var objects []pendingObject
+	var objects []*objectfiles.PendingObject
 	defer func() {
 		for _, object := range objects {
-			_, _ = object.file.Close(), s.options.FS.Remove(object.path) // A published one has another name.
+			object.Close()
 		}
 	}()
-	createObject := func(id segment.ObjectID) (_ io.Writer, err error) {
-		object := pendingObject{id: id, path: s.getObjectPath(s.getTemporaryName())}
-		if object.file, err = s.openObjectFile(object.path); err == nil {
-			objects = append(objects, object)
+	createObject := func(id segment.ObjectID) (io.Writer, error) {
+		object, err := s.Objects.CreatePendingObject(id)
+		if err != nil {
+			return nil, err
 		}
-		return object.file, err
+		objects = append(objects, object)
+		return object, nil
 	}
 	if source.Info().FormatVersion == segment.FormatVersion {
 		err = source.CopyRedacted(file, func(int64) {})
@@ -152,10 +169,7 @@ func (s *Store) writeConverted(ctx context.Context, source *segment.Reader, path
 		_, err = source.Convert(ctx, file, createObject)
 	}
 	for i := 0; i < len(objects) && err == nil; i++ {
-		added := objectFile{id: objects[i].id}
-		if added.sizeBytes, err = syncFile(objects[i].file); err == nil {
-			err = s.publishObject(objects[i].path, added)
-		}
+		err = objects[i].Publish()
 	}
 	added := new(entry)
 	if err == nil {
@@ -172,7 +186,7 @@ func (s *Store) writeConverted(ctx context.Context, source *segment.Reader, path
 		return nil, nil, errors.New("the converted segment has another receipt")
 	}
 	added.isCurrentFormat.Store(true)
-	checksums, err := s.proveContent(ctx, converted)
+	checksums, err := s.checker.proveContent(ctx, converted)
 	return added, checksums, err
 }
 
@@ -184,26 +198,21 @@ func syncFile(file vfs.File) (sizeBytes int64, _ error) {
 }
 
 // replaceEntry publishes the file at temporaryPath, which has the content of held.
-func (s *Store) replaceEntry(held, added *entry, temporaryPath string, checksums segment.PageChecksums) error {
+func (c *Converter) replaceEntry(held, added *entry, temporaryPath string, checksums segment.PageChecksums) error {
+	s := c.store
 	rangeMutex := s.getRangeMutex(held.id.Range)
 	rangeMutex.Lock()
 	defer rangeMutex.Unlock()
-	if s.findExact(held.id.Range) != held {
+	if !s.table.isMember(held) {
 		return ErrNotHeld
 	}
-	if err := s.renameDurably(temporaryPath, s.getPath(added)); err != nil {
+	if err := s.files.renameDurably(temporaryPath, s.files.getPath(added)); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	group := s.entries[s.options.Identity.SegmentSize.Index(held.id.Range.First)]
-	added.isStitched.Store(held.isStitched.Load())
-	s.unsaved.add(added, checksums)
-	group[slices.Index(group, held)] = added
-	s.storedBytes += added.sizeBytes - held.sizeBytes
-	s.mutex.Unlock()
+	s.table.replace(held, added, func() { s.checksums.unsaved.add(added, checksums) })
 	s.handles.remove(held)
 	if added.sizeBytes != held.sizeBytes {
-		_ = s.options.FS.Remove(s.getPath(held)) // otherwise the next Open removes one of the two
+		_ = s.options.FS.Remove(s.files.getPath(held)) // otherwise the next Open removes one of the two
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
 	"io/fs"
 	"math/rand/v2"
 	"path"
@@ -20,9 +19,9 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/store/localdisk"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
-	"ledgersync/internal/wire/storeclient"
 )
 
 const testDirectory = "/store-0"
@@ -93,16 +92,16 @@ func testConversionSurvivesAPowerLossAtEveryWrite(t *testing.T, fixture string) 
 		fileSystem, _ := loadStoredNode(t, fixture)
 		s := openTestStore(t, fileSystem, identity)
 		fileSystem.CutPowerAfter(writeCount)
-		s.ConvertSegments(t.Context())
+		NewConverter(s).ConvertSegments(t.Context())
 		requireNoError(t, s.Close())
 		hasLostPower = fileSystem.HasLostPower()
 
 		fileSystem = fileSystem.Reboot(rand.New(rand.NewPCG(uint64(writeCount), 0)))
 		s = openTestStore(t, fileSystem, identity)
 		before, _ := checkStore(t, s)
-		s.ConvertSegments(t.Context())
+		NewConverter(s).ConvertSegments(t.Context())
 		after, oldCount := checkStore(t, s)
-		names, err := fileSystem.List(s.segmentDirectory)
+		names, err := fileSystem.List(s.files.directory)
 		_, storedBytes := s.GetUsage()
 		if requireNoError(t, errors.Join(err, s.Close())); !slices.EqualFunc(before, expected, (*chain.Receipt).Equal) ||
 			!slices.EqualFunc(after, expected, (*chain.Receipt).Equal) || oldCount != 0 || len(names) != len(expected) || storedBytes >= oldBytes {
@@ -122,14 +121,16 @@ func testConversionNeedsSpaceForOneSegment(t *testing.T, fixture string) {
 	freeBytes, err := fileSystem.GetFreeBytes(testDirectory)
 	requireNoError(t, err)
 	usedBytes := 1<<40 - int64(freeBytes)
-	fileSystem.SetCapacity(usedBytes + reservedBytes)
-	if count := s.ConvertSegments(t.Context()); count != 0 || s.CountUnconverted() != 3 || s.GetSpace().FullError != nil {
-		t.Fatalf("expected no conversion and no full disk, actual %d converted, %d left and %v", count, s.CountUnconverted(), s.GetSpace().FullError)
+	fileSystem.SetCapacity(usedBytes + localdisk.ReservedBytes)
+	converter := NewConverter(s)
+	if count := converter.ConvertSegments(t.Context()); count != 0 || converter.CountUnconverted() != 3 || s.Disk.GetSpace().FullError != nil {
+		t.Fatalf("expected no conversion and no full disk, actual %d converted, %d left and %v",
+			count, converter.CountUnconverted(), s.Disk.GetSpace().FullError)
 	}
 	largest := slices.MaxFunc(s.ListSegments(), func(a, b SegmentFile) int { return int(a.SizeBytes - b.SizeBytes) })
-	fileSystem.SetCapacity(usedBytes + int64(s.computeRequiredBytes(largest.SizeBytes)))
-	if count := s.ConvertSegments(t.Context()); count != 3 || s.CountUnconverted() != 0 {
-		t.Fatalf("expected 3 conversions in one pass, actual %d with %d left", count, s.CountUnconverted())
+	fileSystem.SetCapacity(usedBytes + int64(s.Disk.ComputeRequiredBytes(largest.SizeBytes)))
+	if count := converter.ConvertSegments(t.Context()); count != 3 || converter.CountUnconverted() != 0 {
+		t.Fatalf("expected 3 conversions in one pass, actual %d with %d left", count, converter.CountUnconverted())
 	}
 }
 
@@ -145,13 +146,13 @@ func TestConversionSurvivesAFullDiskFromEveryOperationOn(t *testing.T) {
 			}
 			return nil
 		})
-		s.ConvertSegments(t.Context())
+		NewConverter(s).ConvertSegments(t.Context())
 		hasFailed = operationCount.Load() > failedIndex
 		during, _ := checkStore(t, s)
 		fileSystem.SetFault(func(string, string) error { return nil })
-		s.ConvertSegments(t.Context())
+		NewConverter(s).ConvertSegments(t.Context())
 		after, oldCount := checkStore(t, s)
-		names, err := fileSystem.List(s.segmentDirectory)
+		names, err := fileSystem.List(s.files.directory)
 		if requireNoError(t, errors.Join(err, s.Close())); !slices.EqualFunc(during, expected, (*chain.Receipt).Equal) ||
 			!slices.EqualFunc(after, expected, (*chain.Receipt).Equal) || oldCount != 0 || len(names) != len(expected) {
 			t.Fatalf("full after %d operations: %d and %d receipts, %d unconverted, files %v", failedIndex, len(during), len(after), oldCount, names)
@@ -168,7 +169,7 @@ func TestReplicasOfMixedFormatsRepairEachOther(t *testing.T) {
 		stores[index] = openTestStore(t, fileSystem, identity)
 		defer stores[index].Close()
 	}
-	stores[1].ConvertSegments(t.Context())
+	NewConverter(stores[1]).ConvertSegments(t.Context())
 	expected, _ := checkStore(t, stores[0])
 	for target, expectedOldCount := range []int{2, 1} {
 		// Each store receives a copy that it has, and one that it has lost.
@@ -184,25 +185,18 @@ func TestReplicasOfMixedFormatsRepairEachOther(t *testing.T) {
 			t.Fatalf("store %d: expected 3 receipts and %d of format 2, actual %d and %d", target, expectedOldCount, len(actual), oldCount)
 		}
 	}
-	if count := stores[1].ConvertSegments(t.Context()); count != 1 {
+	if count := NewConverter(stores[1]).ConvertSegments(t.Context()); count != 1 {
 		t.Errorf("expected the conversion of the received copy, actual %d conversions", count)
 	}
 }
 
-func TestObjectIsProvenAndRemovedWithoutItsSegment(t *testing.T) {
+func TestObjectIsRemovedWithoutItsSegment(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
 	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
 	fileSystem, identity := memfs.New(), protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}
 	s := openTestStore(t, fileSystem, identity)
 	for id, object := range objects {
-		var forged bytes.Buffer
-		requireNoError(t, segment.WriteObject(&forged, id, func(file io.Writer) error {
-			return segment.EncodeFile(file, bytes.NewReader([]byte("\x80\x00\x00\x04abcd")))
-		}))
-		if err := s.putObject(objectFile{id, int64(forged.Len())}, 0, &forged, true); !errors.Is(err, storeclient.ErrInvalidSegment) || s.HoldsObject(id) {
-			t.Fatalf("an object of another hash: expected ErrInvalidSegment, actual %v", err)
-		}
-		requireNoError(t, s.putObject(objectFile{id, int64(len(object))}, 0, bytes.NewReader(object), true))
+		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
 		requireNoError(t, errors.Join(s.Put(bytes.NewReader(file), 0), s.Close()))
 
 		s = openTestStore(t, fileSystem.Reboot(nil), identity)
@@ -212,7 +206,7 @@ func TestObjectIsProvenAndRemovedWithoutItsSegment(t *testing.T) {
 			getReplicatedLedger := func() chain.Sequence { return 63 - chain.Sequence(step%2) }
 			s.ReconcileDirectory(t.Context(), getReplicatedLedger)
 			s.ReconcileDirectory(t.Context(), getReplicatedLedger)
-			if _, actual := s.GetUsage(); actual != int64(expectedBytes) || s.HoldsObject(id) != (expectedBytes > 0) {
+			if _, actual := s.GetUsage(); actual != int64(expectedBytes) || s.Objects.HoldsObject(id) != (expectedBytes > 0) {
 				t.Fatalf("stored bytes: expected %d, actual %d", expectedBytes, actual)
 			}
 			s.Delete(source.GetRange())
@@ -228,10 +222,10 @@ func TestConversionRemovesTheKeyOfACloneSource(t *testing.T) {
 	requireNoError(t, errors.Join(s.Put(bytes.NewReader(source.WriteClonedSegment(t, ledgers, segmenttest.SourceURLWithKey)), 0), s.Close()))
 	s = openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
-	s.ConvertSegments(t.Context())
-	names, err := fileSystem.List(s.segmentDirectory)
+	NewConverter(s).ConvertSegments(t.Context())
+	names, err := fileSystem.List(s.files.directory)
 	requireNoError(t, err)
-	actual, err := vfs.ReadFile(fileSystem, s.getPath(s.findExact(ledgers)))
+	actual, err := vfs.ReadFile(fileSystem, s.files.getPath(s.table.findExact(ledgers)))
 	if err != nil || len(names) != 1 || !bytes.Equal(actual, source.WriteClonedSegment(t, ledgers, segmenttest.RedactedSourceURL)) {
 		t.Fatalf("expected one file with a redacted source, actual files %v, error %v", names, err)
 	}

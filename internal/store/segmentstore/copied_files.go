@@ -22,15 +22,15 @@ func (s *Store) syncCopiedFiles() {
 	syncs.SetLimit(min(maxConcurrentSyncs, max(machine.GetDescriptorLimit()/16, 1))) // One process may open several stores.
 	startSync := func(path string) { syncs.Go(func() error { s.syncFile(path); return nil }) }
 	hasUnknownSegment := false
-	for _, held := range s.listEntries() {
+	for _, held := range s.table.listEntries() {
 		isUnknown := s.hasUnknownOrigin(held)
-		if path := s.getPath(held); isUnknown || isRecentlyChanged(path) {
+		if path := s.files.getPath(held); isUnknown || isRecentlyChanged(path) {
 			startSync(path)
 		}
 		hasUnknownSegment = hasUnknownSegment || isUnknown
 	}
-	for id, sizeBytes := range s.objects.sizes {
-		if path := s.getObjectPath(objectFile{id, sizeBytes}.getName(objectSuffix)); hasUnknownSegment || isRecentlyChanged(path) {
+	for _, path := range s.Objects.ListPaths() {
+		if hasUnknownSegment || isRecentlyChanged(path) {
 			startSync(path)
 		}
 	}
@@ -50,6 +50,6 @@ func (s *Store) syncFile(path string) {
 	}
 	defer file.Close()
 	if err := vfs.IgnoreReadOnly(file.Sync()); err != nil {
-		s.reportProblem(nil, err)
+		s.problems.report(nil, err)
 	}
 }

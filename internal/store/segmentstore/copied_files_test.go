@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"path/filepath"
@@ -39,17 +40,17 @@ func TestFilesCopiedBeforeOpenSurviveAPowerLoss(t *testing.T) {
 	}
 	originalDisk, copyDisk := memfs.New(), memfs.New()
 	for id, object := range objects {
-		path := filepath.Join(testDirectory, objectDirectoryName, objectFile{id, int64(len(object))}.getName(objectSuffix))
+		path := filepath.Join(testDirectory, "objects", fmt.Sprintf("%s-%d.bucket", id, len(object)))
 		writeWithoutSync(originalDisk, path, object)
 		writeWithoutSync(copyDisk, path, object)
 	}
 	original := openStore(originalDisk)
 	requireNoError(t, original.Put(bytes.NewReader(content), 0))
-	writeWithoutSync(copyDisk, original.getPath(original.findExact(source.GetRange())), content)
+	writeWithoutSync(copyDisk, original.files.getPath(original.table.findExact(source.GetRange())), content)
 	openStore(copyDisk)
 
 	s := openStore(copyDisk.Reboot(rand.New(rand.NewPCG(1, 1))))
-	held := s.findExact(source.GetRange())
+	held := s.table.findExact(source.GetRange())
 	if held == nil {
 		t.Fatal("the copied segment is lost")
 	}
@@ -57,7 +58,9 @@ func TestFilesCopiedBeforeOpenSurviveAPowerLoss(t *testing.T) {
 		t.Errorf("expected an intact segment with objects, actual %d objects and error %v", len(objects), err)
 	}
 	for id, object := range objects {
-		requireNoError(t, s.verifyObjectFile(objectFile{id, int64(len(object))}))
+		if !s.Objects.HoldsObject(id) || s.Objects.GetObjectSize(id) != int64(len(object)) {
+			t.Errorf("expected the intact object %s of %d bytes", id, len(object))
+		}
 	}
 }
 
@@ -97,7 +100,7 @@ func TestKnownSegmentThatWasJustWrittenIsSyncedAtOpen(t *testing.T) {
 	s, err = Open(options)
 	requireNoError(t, err)
 	defer s.Close()
-	if actual := syncCount.Load(); actual != 1 || s.hasUnknownOrigin(s.findExact(source.GetRange())) {
+	if actual := syncCount.Load(); actual != 1 || s.hasUnknownOrigin(s.table.findExact(source.GetRange())) {
 		t.Errorf("expected one sync of a segment of known origin, actual %d", actual)
 	}
 }

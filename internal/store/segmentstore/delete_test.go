@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -23,12 +24,12 @@ func TestDeletionOfAMissingFileBlamesTheDisk(t *testing.T) {
 	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: identity, ReportProblem: func(problem protocol.Problem) { problems <- problem }})
 	requireNoError(t, err)
 	defer s.Close()
-	entries := s.listEntries()
+	entries := s.table.listEntries()
 	s.received.add(entries[0].id, entries[1].id)
 	if s.Delete(entries[0].id.Range); len(problems) > 0 {
 		t.Fatalf("expected no problem for an existing file, actual %+v", <-problems)
 	}
-	path := s.getPath(entries[1])
+	path := s.files.getPath(entries[1])
 	requireNoError(t, fileSystem.Remove(path))
 	if s.Delete(entries[1].id.Range); len(problems) != 1 {
 		t.Fatalf("problems: expected 1, actual %d", len(problems))
@@ -46,9 +47,9 @@ func TestQuarantinedSegmentOutlastsTheAbsenceOfItsObject(t *testing.T) {
 	requireNoError(t, err)
 	defer s.Close()
 	for id, object := range objects {
-		requireNoError(t, s.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
 		requireNoError(t, s.Put(bytes.NewReader(file), 0))
-		path := s.getObjectPath(objectFile{id, int64(len(object))}.getName(objectSuffix))
+		path := s.Objects.GetObjectPath(id, int64(len(object)))
 		requireNoError(t, fileSystem.Rename(path, path+".moved"))
 		s.ScrubSegments(t.Context(), io.Discard)
 		isReplaced := func(chain.Range) bool { return false }
@@ -80,7 +81,7 @@ func TestOfTwoFilesOfARangeTheIntactOneSurvives(t *testing.T) {
 	s, err := Open(options)
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(s.Put(bytes.NewReader(file), 0), s.Close()))
-	damaged, err := fileSystem.Create(s.getPath(&entry{id: s.listEntries()[0].id, sizeBytes: 1}))
+	damaged, err := fileSystem.Create(s.files.getPath(&entry{id: s.table.listEntries()[0].id, sizeBytes: 1}))
 	requireNoError(t, err)
 	requireNoError(t, damaged.Close())
 	s, err = Open(options)
@@ -100,9 +101,9 @@ func TestObjectThatAppearsAfterOpenIsKeptAndUsed(t *testing.T) {
 	requireNoError(t, err)
 	defer s.Close()
 	s.orphanTimeout = 0
-	requireNoError(t, fileSystem.MkdirAll(s.getObjectPath("")))
+	requireNoError(t, fileSystem.MkdirAll(filepath.Join(testDirectory, "objects")))
 	for id, object := range objects {
-		output, err := fileSystem.Create(s.getObjectPath(objectFile{id, int64(len(object))}.getName(objectSuffix)))
+		output, err := fileSystem.Create(s.Objects.GetObjectPath(id, int64(len(object))))
 		requireNoError(t, err)
 		for part := range slices.Chunk(object, len(object)/2+1) { // as in a slow restore
 			_, err = output.Write(part)
@@ -127,9 +128,9 @@ func TestQuarantinedSegmentOutlastsAnUnmarkedOneOfOtherContent(t *testing.T) {
 	ledgers, isReplaced := source.GetRange(), func(chain.Range) bool { return false }
 	requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
 	s.MarkStitched(s.ListUnmarked())
-	_ = s.quarantine(s.findExact(ledgers), io.ErrUnexpectedEOF) // The result describes the damage.
+	_ = s.quarantine(s.table.findExact(ledgers), io.ErrUnexpectedEOF) // The result describes the damage.
 	requireNoError(t, s.Put(bytes.NewReader(other.WriteSegment(t, ledgers)), 0))
-	if s.RecheckSuspects(t.Context(), isReplaced); !s.isQuarantined(1) {
+	if s.RecheckSuspects(t.Context(), isReplaced); !s.suspects.isQuarantined(1) {
 		t.Fatal("the only copy of the stitched content is deleted")
 	}
 	s.Delete(ledgers)

@@ -3,8 +3,8 @@ package segmentstore
 import (
 	"bytes"
 	"io"
-	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 func failOpens(fileSystem *memfs.FS, pathSuffix string, cause error) {
@@ -29,7 +30,7 @@ func TestEveryPersistentReadErrorQuarantinesTheSegment(t *testing.T) {
 	for cause, isExpected := range map[error]bool{syscall.EIO: true, syscall.EBADMSG: true, syscall.EACCES: true, syscall.EMFILE: false, syscall.ENOMEM: false} {
 		fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
 		s := openTestStore(t, fileSystem, identity)
-		held := s.listEntries()[0]
+		held := s.table.listEntries()[0]
 		failOpens(fileSystem, held.getName(), cause)
 		s.ScrubSegments(t.Context(), io.Discard)
 		if s.RecheckSuspects(t.Context(), isNeverReplaced); !s.Holds(held.id.Range) {
@@ -51,7 +52,7 @@ func TestInventoryOmitsAnUnreadableSegmentUntilItIsReadable(t *testing.T) {
 	fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
 	s := openTestStore(t, fileSystem, identity)
 	defer s.Close()
-	entries, listedCount := s.listEntries(), 0
+	entries, listedCount := s.table.listEntries(), 0
 	failOpens(fileSystem, entries[0].getName(), syscall.EBADMSG)
 	subscription := s.Subscribe(func() {})
 	for batch, err := range subscription.ReadInventory(1) {
@@ -71,34 +72,24 @@ func TestInventoryOmitsAnUnreadableSegmentUntilItIsReadable(t *testing.T) {
 
 func TestWriteFailureLastsUntilAProbeSucceeds(t *testing.T) {
 	fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
-	s := openTestStore(t, fileSystem, identity)
+	var lastMessage atomic.Pointer[string]
+	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: identity, ReportProblem: func(problem protocol.Problem) {
+		lastMessage.Store(&problem.Message)
+	}})
+	requireNoError(t, err)
 	defer s.Close()
-	content, err := vfs.ReadFile(fileSystem, s.getPath(s.listEntries()[0]))
+	content, err := vfs.ReadFile(fileSystem, s.files.getPath(s.table.listEntries()[0]))
 	requireNoError(t, err)
 	failOpens(fileSystem, vfs.TemporarySuffix, syscall.EROFS)
 	err = s.Put(bytes.NewReader(content), 0)
-	if s.ProbeWrites(); !s.HasWriteFailure() {
+	if s.ProbeWrites(); !s.Disk.HasWriteFailure() {
 		t.Fatalf("expected a write failure after the error %v", err)
 	}
-	if message := (*s.space.writeFailure.Load()).Error(); !strings.Contains(message, s.segmentDirectory+": ") {
+	if message := *lastMessage.Load(); !strings.Contains(message, s.files.directory+": ") {
 		t.Errorf("expected a message with the directory and no temporary name, actual %q", message)
 	}
 	fileSystem.SetFault(nil)
-	if s.ProbeWrites(); s.HasWriteFailure() {
+	if s.ProbeWrites(); s.Disk.HasWriteFailure() {
 		t.Fatal("expected no write failure after a successful probe")
-	}
-}
-
-func TestFailedRenamesOfSegmentsHaveOneMessage(t *testing.T) {
-	fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
-	s := openTestStore(t, fileSystem, identity)
-	defer s.Close()
-	expected := "write segment: rename " + s.segmentDirectory + ": " + syscall.EIO.Error()
-	for _, name := range []string{"1", "2"} {
-		path := s.segmentDirectory + "/" + name
-		s.recordWriteFailure(&os.LinkError{Op: "rename", Old: path + vfs.TemporarySuffix, New: path, Err: syscall.EIO})
-		if actual := (*s.space.writeFailure.Load()).Error(); actual != expected {
-			t.Errorf("expected %q, actual %q", expected, actual)
-		}
 	}
 }

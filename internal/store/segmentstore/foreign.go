@@ -1,96 +1,73 @@
 package segmentstore
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-
-	"ledgersync/internal/stellar/chain"
 )
 
 // foreignDirectoryName is the directory, within the store's, of the segment files of another
 // node or chain. They may be that node's only copies, so the store never reads or deletes them.
 const foreignDirectoryName = "foreign"
 
-func (s *Store) getForeignPath(name string) string {
-	return filepath.Join(s.options.Directory, foreignDirectoryName, name)
-}
-
 // errForeignFile reports an intact file of another network, engine or segment size. An ID covers only
 // content, so such a file can have the ID of a stitched segment.
 var errForeignFile = errors.New("the file belongs to another node")
 
-// RemoveForeign is Delete for a segment of another node or chain. Its file moves to foreignDirectoryName.
-func (s *Store) RemoveForeign(ledgers chain.Range) {
-	if held := s.findExact(ledgers); held != nil {
-		s.removeForeignEntry(held)
-	}
+// ForeignDirectory is foreignDirectoryName. It is safe for concurrent use.
+type ForeignDirectory struct {
+	files    *segmentFiles
+	problems problemReporter
+	// hasNewFile is true if a file has arrived since ReportFiles.
+	hasNewFile atomic.Bool
 }
 
-func (s *Store) removeForeignEntry(held *entry) {
-	s.remove(held, func(path string) error {
-		if held.isStitched.Load() {
-			s.marks.Invalidate()
-		}
-		return s.MoveToForeign(path)
-	})
+func (d *ForeignDirectory) getPath(name string) string {
+	return filepath.Join(d.files.storeDirectory, foreignDirectoryName, name)
 }
 
-// MoveToForeign moves the file at path, which is not a member, to foreignDirectoryName. It overwrites nothing.
-func (s *Store) MoveToForeign(path string) error {
-	defer s.hasNewForeign.Store(true)
+// MoveFile moves the file at path, which is not a member, into the directory. It overwrites nothing.
+func (d *ForeignDirectory) MoveFile(path string) error {
+	defer d.hasNewFile.Store(true)
 	name := filepath.Base(path)
-	if s.mayExist(s.getForeignPath(name)) {
+	if d.files.mayExist(d.getPath(name)) {
 		name = fmt.Sprint(time.Now().UnixNano(), "-", name)
 	}
-	return s.moveFile(path, s.getForeignPath(name))
+	return d.files.moveFile(path, d.getPath(name))
 }
 
-// removeForeignDuplicates returns files without those that have errForeignFile and the ID of another file.
-func (s *Store) removeForeignDuplicates(files []*entry) (_ []*entry, err error) {
-	counts := make(map[chain.SegmentID]int, len(files))
-	for _, file := range files {
-		counts[file.id]++
-	}
-	files = slices.DeleteFunc(files, func(file *entry) bool {
-		isForeign := counts[file.id] > 1 && errors.Is(s.readUncached(file, func(*handle) error { return nil }), errForeignFile)
-		if isForeign {
-			err = cmp.Or(err, s.MoveToForeign(s.getPath(file)))
-		}
-		return isForeign
-	})
-	return files, err
+func (d *ForeignDirectory) listNames() []string {
+	names, _ := d.files.fileSystem.List(d.getPath("")) // usually absent
+	return names
 }
 
-// listForeignLedgers returns the ledgers of the segment files in foreignDirectoryName.
-func (s *Store) listForeignLedgers() *roaring.Bitmap {
+// listLedgers returns the ledgers of the segment files in the directory.
+func (d *ForeignDirectory) listLedgers() *roaring.Bitmap {
 	ledgers := roaring.New()
-	names, _ := s.options.FS.List(s.getForeignPath("")) // usually absent
-	for _, name := range names {
-		if file, isSegment := parseName(name); isSegment {
-			ledgers.AddRange(uint64(file.id.Range.First), uint64(file.id.Range.Last)+1)
-		}
+	for _, file := range parseNames(d.listNames()) {
+		ledgers.AddRange(uint64(file.id.Range.First), uint64(file.id.Range.Last)+1)
 	}
 	return ledgers
 }
 
-// ReportForeign reports a problem if foreignDirectoryName has files.
-func (s *Store) ReportForeign() {
-	s.hasNewForeign.Store(false)
-	if names, _ := s.options.FS.List(s.getForeignPath("")); len(names) > 0 { // usually absent
-		s.reportProblem(nil, fmt.Errorf("%d segment files of another node or chain, such as %s, were moved to %s and are not served; remove them from there",
-			len(names), slices.Min(names), s.getForeignPath("")))
+// ReportFiles reports a problem if the directory has files.
+func (d *ForeignDirectory) ReportFiles() {
+	d.hasNewFile.Store(false)
+	if names := d.listNames(); len(names) > 0 {
+		d.problems.report(nil, fmt.Errorf(
+			"%d segment files of another node or chain, such as %s, were moved to %s and are not served; remove them from there",
+			len(names), slices.Min(names), d.getPath("")))
 	}
 }
 
-// ReportNewForeign calls ReportForeign if a file has moved since its last call.
-func (s *Store) ReportNewForeign() {
-	if s.hasNewForeign.Load() {
-		s.ReportForeign()
+// ReportNewFiles calls ReportFiles if a file has arrived since its last call.
+func (d *ForeignDirectory) ReportNewFiles() {
+	if d.hasNewFile.Load() {
+		d.ReportFiles()
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
@@ -20,10 +19,8 @@ const FileSuffix = segmentSuffix
 // ListSegmentFiles is Store.ListSegments, in any order, for a store's directory that is not open. It modifies nothing.
 func ListSegmentFiles(fileSystem vfs.FS, directory string) (files []SegmentFile) {
 	names, _ := fileSystem.List(filepath.Join(directory, segmentDirectoryName)) // an unreadable directory holds nothing
-	for _, name := range names {
-		if held, isSegment := parseName(name); isSegment {
-			files = append(files, held.describeFile())
-		}
+	for _, held := range parseNames(names) {
+		files = append(files, held.describeFile())
 	}
 	return files
 }
@@ -72,24 +69,20 @@ var ErrUnchecked = errors.New("the segments cannot be checked")
 // CheckAnySegment returns an error if options.Directory holds intact segments, and none has options.Identity. That identity
 // is then wrong, or the directory is another node's. It reads only options.FS, Directory and Identity, and modifies nothing.
 func CheckAnySegment(options Options) (mismatch error) {
-	s := &Store{options: options, networkID: archive.ComputeNetworkID(options.Identity.Passphrase)}
-	s.segmentDirectory = filepath.Join(options.Directory, segmentDirectoryName)
-	names, err := options.FS.List(s.segmentDirectory)
+	files := newSegmentFiles(options.FS, options.Directory, options.Identity)
+	names, err := options.FS.List(files.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrUnchecked, err)
 	}
-	for _, name := range names {
-		parsed, isSegment := parseName(name)
-		if !isSegment {
-			continue
-		}
-		err := s.readUncached(parsed, func(*handle) error { return nil })
-		if err == nil {
+	for _, file := range parseNames(names) {
+		_, err := files.readReceipt(file)
+		switch {
+		case err == nil:
 			return nil
-		}
-		if errors.Is(err, errForeignFile) {
-			mismatch = fmt.Errorf("%s: %w", s.getPath(parsed), err)
-		} else if !isDamage(err) && !s.isUnreadable(parsed, err) {
+		case errors.Is(err, errForeignFile):
+			mismatch = fmt.Errorf("%s: %w", files.getPath(file), err)
+		case isDamage(err), files.isUnreadable(file, err): // It says nothing about the identity.
+		default:
 			return fmt.Errorf("%w: %w", ErrUnchecked, err)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store/localdisk"
+	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
@@ -20,27 +22,6 @@ type ConflictError struct{ Range chain.Range }
 func (e *ConflictError) Error() string { return fmt.Sprintf("%v %s", storeclient.ErrConflict, e.Range) }
 func (e *ConflictError) Unwrap() error { return storeclient.ErrConflict }
 
-// diskError marks an error as one of the local disk, not of the source.
-type diskError struct{ error }
-
-func (e diskError) Unwrap() error { return e.error }
-
-// IsWriteFailure reports whether err, from a call that stores a file, is a failed write to the local disk.
-func IsWriteFailure(err error) bool {
-	_, isDiskError := errors.AsType[diskError](err)
-	return isDiskError
-}
-
-type diskWriter struct{ file io.Writer }
-
-func (w diskWriter) Write(data []byte) (int, error) {
-	byteCount, err := w.file.Write(data)
-	if err != nil {
-		return byteCount, diskError{err}
-	}
-	return byteCount, nil
-}
-
 // Put stores the segment that source holds, after an index run or without one, and returns nil once it is durable
 // and searchable. It is idempotent. sizeHintBytes is the expected size, or at
 // most zero if that is unknown. Errors match those of package storeclient.
@@ -48,12 +29,12 @@ func (w diskWriter) Write(data []byte) (int, error) {
 // Order: write a temporary file while validating, sync it and its entry in the log of received IDs,
 // rename it, sync the directory, add it to the index, report it.
 func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
-	space, err := s.reserveSpace(sizeHintBytes)
+	space, err := s.Disk.ReserveSpace(sizeHintBytes)
 	if err != nil {
 		return err
 	}
-	defer space.release()
-	temporaryPath := filepath.Join(s.segmentDirectory, s.getTemporaryName())
+	defer space.Release()
+	temporaryPath := filepath.Join(s.files.directory, s.Disk.NewTemporaryName())
 	var checksums segment.PageChecksums
 	receipt, added, run, err := s.receive(temporaryPath, source, io.MultiWriter(space, &checksums))
 	var isPublished bool
@@ -63,26 +44,7 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 	if !isPublished {
 		_ = s.options.FS.Remove(temporaryPath) // otherwise the next Open removes it
 	}
-	return s.classifyPutError(err, space.sizeBytes)
-}
-
-func (s *Store) getTemporaryName() string {
-	return fmt.Sprint(s.temporaryCount.Add(1), vfs.TemporarySuffix)
-}
-
-// classifyPutError maps err to the errors of package storeclient, and reports a fault of the disk.
-func (s *Store) classifyPutError(err error, sizeHintBytes int64) error {
-	switch isDiskError := IsWriteFailure(err); {
-	case isDiskError && vfs.IsDiskFull(err):
-		return s.markFull(sizeHintBytes, err)
-	case isDiskError:
-		s.recordWriteFailure(err)
-	case errors.Is(err, segment.ErrUnknownVersion):
-		return fmt.Errorf("%w: %w", storeclient.ErrOtherIdentity, err)
-	case errors.Is(err, segment.ErrCorrupt):
-		return fmt.Errorf("%w: %w", storeclient.ErrInvalidSegment, err)
-	}
-	return err
+	return s.Disk.ClassifyPutError(err, space.GetSizeBytes())
 }
 
 // receive leaves a validated and synced segment at path. It writes the pages to observer first.
@@ -90,23 +52,21 @@ func (s *Store) receive(path string, source io.Reader, observer io.Writer) (rece
 	if run, source, err = segment.SplitUpload(source); err != nil {
 		return nil, nil, nil, err
 	}
-	s.directoryMutex.Lock()
-	file, err := s.options.FS.Create(path)
-	s.directoryMutex.Unlock()
+	file, err := s.files.createFile(path)
 	if err != nil {
-		return nil, nil, nil, diskError{err}
+		return nil, nil, nil, localdisk.WriteError{Err: err}
 	}
 	defer file.Close() // Sync has reported any write error
-	info, sizeBytes, err := segment.CopyValidated(io.MultiWriter(observer, diskWriter{vfs.NewUncachedWriter(file)}), source)
+	info, sizeBytes, err := segment.CopyValidated(io.MultiWriter(observer, localdisk.Writer{File: vfs.NewUncachedWriter(file)}), source)
 	if err == nil {
-		err = s.checkIdentity(&info)
+		err = s.files.checkIdentity(&info)
 	}
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	reader, err := segment.Open(file, sizeBytes)
 	if err == nil {
-		err = s.requireObjects(reader)
+		err = s.Objects.RequireObjects(reader)
 	}
 	if err == nil && !index.IsCurrentRun(run) {
 		run, err = reader.BuildIndexRun()
@@ -118,22 +78,11 @@ func (s *Store) receive(path string, source io.Reader, observer io.Writer) (rece
 		err = s.syncReceived(file, info.Receipt.GetSegmentID())
 	}
 	if err != nil {
-		return nil, nil, nil, diskError{err}
+		return nil, nil, nil, localdisk.WriteError{Err: err}
 	}
 	added = &entry{id: info.Receipt.GetSegmentID(), sizeBytes: sizeBytes, isUpload: true}
 	added.isCurrentFormat.Store(info.FormatVersion == segment.FormatVersion && !reader.HasUnredactedSource())
 	return &info.Receipt, added, run, nil
-}
-
-// renameDurably moves a synced file into the segment directory.
-func (s *Store) renameDurably(oldPath, newPath string) error {
-	s.directoryMutex.Lock()
-	err := s.options.FS.Rename(oldPath, newPath)
-	s.directoryMutex.Unlock()
-	if err != nil {
-		return err
-	}
-	return s.directorySync.wait()
 }
 
 // publish reports false without an error if the store holds the same content already.
@@ -141,7 +90,7 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 	rangeMutex := s.getRangeMutex(receipt.Range)
 	for {
 		rangeMutex.Lock()
-		held := s.findExact(receipt.Range)
+		held := s.table.findExact(receipt.Range)
 		if held == nil {
 			break
 		}
@@ -151,7 +100,7 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 		switch {
 		case errors.Is(err, ErrNotHeld): // it was damaged and is quarantined
 		case err != nil:
-			return false, diskError{err}
+			return false, localdisk.WriteError{Err: err}
 		case !heldReceipt.Equal(receipt):
 			return false, &ConflictError{Range: receipt.Range}
 		default:
@@ -164,23 +113,22 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 		s.received.add(added.id)
 	}
 
-	path := s.getPath(added)
-	err := s.renameDurably(temporaryPath, path)
+	path := s.files.getPath(added)
+	err := s.files.renameDurably(temporaryPath, path)
 	if err == nil {
 		s.index.SetStitched(added.id, added.isStitched.Load())
 		err = s.index.Add(added.id, run)
 	}
 	if err != nil {
 		_ = s.options.FS.Rename(path, temporaryPath) // if it remains, it is a complete segment
-		return false, diskError{err}
+		return false, localdisk.WriteError{Err: err}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.unsaved.add(added, checksums)
-	s.insertEntry(added)
+	s.table.add(added, func() protocol.SegmentChange {
+		s.checksums.unsaved.add(added, checksums)
+		return s.describeAddition(added, receipt)
+	})
 	if !added.isCurrentFormat.Load() {
-		s.mayHaveOldFormat.Store(true)
+		s.hasUncheckedFormat.Store(true)
 	}
-	s.subscription.add(s.describeAddition(added, receipt))
 	return true, nil
 }

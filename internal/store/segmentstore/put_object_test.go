@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"bytes"
 	"io"
+	"path/filepath"
 	"testing"
 
 	"ledgersync/internal/storage/segment"
@@ -24,37 +25,37 @@ func TestUnprovenTransferReplacesOnlyADamagedObject(t *testing.T) {
 		}))
 		requireObject := func(event string) {
 			t.Helper()
-			if err := s.readObject(id, func(stored, _ *io.SectionReader) error { return segment.CheckObject(id, stored) }); err != nil {
+			if err := s.Objects.ReadObject(id, func(stored, _ *io.SectionReader) error { return segment.CheckObject(id, stored) }); err != nil {
 				t.Fatalf("after %s: expected the object with its hash, actual %v", event, err)
 			}
 		}
 		// This transfer starts before the store has the object, and ends last.
 		delayedInput, delayedOutput := io.Pipe()
 		delayedResult := make(chan error, 1)
-		go func() { delayedResult <- s.PutTrustedObject(id, 0, int64(other.Len()), delayedInput) }()
+		go func() { delayedResult <- s.Objects.PutTrustedObject(id, 0, int64(other.Len()), delayedInput) }()
 		_, err := delayedOutput.Write(other.Bytes()[:1])
 		requireNoError(t, err)
 
-		requireNoError(t, s.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
 		requireNoError(t, s.Put(bytes.NewReader(file), 0))
-		requireNoError(t, s.PutTrustedObject(id, 0, int64(other.Len()), bytes.NewReader(other.Bytes())))
+		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(other.Len()), bytes.NewReader(other.Bytes())))
 		requireObject("an upload")
-		requireNoError(t, s.ReceiveObject(id, 0, bytes.NewReader(other.Bytes())))
+		requireNoError(t, s.Objects.ReceiveObject(id, 0, bytes.NewReader(other.Bytes())))
 		requireObject("a copy from a peer")
 		_, err = delayedOutput.Write(other.Bytes()[1:])
 		requireNoError(t, err)
 		requireNoError(t, <-delayedResult)
 		requireObject("a delayed upload")
-		if names, _ := fileSystem.List(s.getObjectPath("")); len(names) != 1 {
+		if names, _ := fileSystem.List(filepath.Join(testDirectory, "objects")); len(names) != 1 {
 			t.Errorf("expected only the file of the object, actual %v", names)
 		}
 
-		stored, err := fileSystem.OpenReadWrite(s.getObjectPath(objectFile{id, int64(len(object))}.getName(objectSuffix)))
+		stored, err := fileSystem.OpenReadWrite(s.Objects.GetObjectPath(id, int64(len(object))))
 		requireNoError(t, err)
 		_, err = stored.WriteAt([]byte{^object[1000]}, 1000)
 		requireNoError(t, err)
 		requireNoError(t, stored.Close())
-		requireNoError(t, s.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
 		requireObject("a repair")
 	}
 }

@@ -24,25 +24,26 @@ type receivedSet struct {
 	ids     map[chain.SegmentID]bool
 }
 
-// loadReceived reads the log.
-func (s *Store) loadReceived() {
-	r := &s.received
+// openReceivedSet reads the log.
+func openReceivedSet(options Options, problems problemReporter) *receivedSet {
+	r := new(receivedSet)
 	r.logSync = newGroupSync(func() error { return errors.Join(r.flush(), r.log.Sync()) })
 	var err error
-	r.log, r.ids, err = statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, statefile.ReceivedFileName, s.options.NodeID)
+	r.log, r.ids, err = statefile.OpenSegmentIDLog(options.FS, options.Directory, statefile.ReceivedFileName, options.NodeID)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.reportProblem(nil, err)
+		problems.report(nil, err)
 	}
 	if err != nil {
 		r.log.Invalidate()
 	}
-	maps.DeleteFunc(r.ids, func(id chain.SegmentID, _ bool) bool { return id.Range.Last <= s.options.Watermark.Ledger })
+	maps.DeleteFunc(r.ids, func(id chain.SegmentID, _ bool) bool { return id.Range.Last <= options.Watermark.Ledger })
 	_ = r.flush() // FlushMarks tries again and reports the error.
+	return r
 }
 
 // syncReceived makes file durable, and at the same time the fact that its segment came from the node.
 func (s *Store) syncReceived(file vfs.File, id chain.SegmentID) error {
-	if held := s.findExact(id.Range); held != nil && held.isStitched.Load() {
+	if held := s.table.findExact(id.Range); held != nil && held.isStitched.Load() {
 		return file.Sync()
 	}
 	s.received.add(id)

@@ -14,14 +14,13 @@ import (
 
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 )
 
 const (
 	scrubBurstBytes = 1 << 20
 	// fileCostBytes charges the rate limit for opening a file.
 	fileCostBytes = 32 << 10
-	// checkBytes is the memory of the deep check of a segment with 1,000 transactions a ledger.
-	checkBytes = 64 << 20
 )
 
 // rateLimitedSink discards data at a limited rate.
@@ -49,21 +48,25 @@ func (w rateLimitedSink) Write(data []byte) (int, error) {
 // so that a store that restarts often still reaches all of them.
 func (s *Store) ScrubSegments(ctx context.Context, sink io.Writer) {
 	fileCost := make([]byte, fileCostBytes)
-	entries := s.listEntries()
+	entries := s.table.listEntries()
 	start := rand.IntN(len(entries) + 1)
 	for _, held := range slices.Concat(entries[start:], entries[:start]) {
 		if _, err := sink.Write(fileCost); err != nil {
 			return
 		}
-		if _, err := s.validate(held, sink); err != nil && !errors.Is(err, ErrNotHeld) && !s.isUnreadable(held, err) && ctx.Err() == nil {
-			s.reportProblem(&held.id.Range, fmt.Errorf("scrub segment: %w", err))
+		_, err := s.validate(held, sink)
+		switch {
+		case err == nil, ctx.Err() != nil:
+		case errors.Is(err, ErrNotHeld), s.files.isUnreadable(held, err): // handleReadError has reported it.
+		default:
+			s.problems.report(&held.id.Range, fmt.Errorf("scrub segment: %w", err))
 		}
 	}
 }
 
 // VerifySegment verifies the checksums of the segment of exactly ledgers and of its objects, and quarantines it if it is damaged.
 func (s *Store) VerifySegment(ctx context.Context, ledgers chain.Range) error {
-	held := s.findExact(ledgers)
+	held := s.table.findExact(ledgers)
 	if held == nil {
 		return ErrNotHeld
 	}
@@ -73,17 +76,12 @@ func (s *Store) VerifySegment(ctx context.Context, ledgers chain.Range) error {
 
 // VerifyStitched is VerifySegment for each stitched segment that intersects within. It returns the intact ones.
 func (s *Store) VerifyStitched(ctx context.Context, within chain.Range) (checks []Check) {
-	var entries []*entry
-	s.mutex.RLock()
-	for size, index := s.options.Identity.SegmentSize, s.options.Identity.SegmentSize.Index(within.First); index <= size.Index(within.Last); index++ {
-		entries = append(entries, s.entries[index]...)
-	}
-	s.mutex.RUnlock()
-	for _, held := range entries {
-		if ledgers := held.id.Range; held.isStitched.Load() && ledgers.First <= within.Last && within.First <= ledgers.Last {
-			if receipt, err := s.validate(held, newUnlimitedSink(ctx)); err == nil {
-				checks = append(checks, Check{Range: ledgers, Receipt: receipt, IsStitched: true})
-			}
+	for _, held := range s.table.listIntersecting(within) {
+		if !held.isStitched.Load() {
+			continue
+		}
+		if receipt, err := s.validate(held, newUnlimitedSink(ctx)); err == nil {
+			checks = append(checks, Check{Range: held.id.Range, Receipt: receipt, IsStitched: true})
 		}
 	}
 	return checks
@@ -102,13 +100,13 @@ func (s *Store) ScrubIndex(ctx context.Context, sink io.Writer) error {
 // whose files have returned, as after a remount. It also deletes the objects without a segment,
 // up to the ledger that getReplicatedLedger returns, through which the node has every replica.
 func (s *Store) ReconcileDirectory(ctx context.Context, getReplicatedLedger func() chain.Sequence) {
-	entries := s.listEntries()
-	names, err := s.options.FS.List(s.segmentDirectory)
+	entries := s.table.listEntries()
+	names, err := s.options.FS.List(s.files.directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = s.options.FS.MkdirAll(s.segmentDirectory)
+		err = s.options.FS.MkdirAll(s.files.directory)
 	}
 	if err != nil {
-		s.reportProblem(nil, fmt.Errorf("list segments: %w", err))
+		s.problems.report(nil, fmt.Errorf("list segments: %w", err))
 		return
 	}
 	slices.Sort(names)
@@ -117,16 +115,19 @@ func (s *Store) ReconcileDirectory(ctx context.Context, getReplicatedLedger func
 			_ = s.handleReadError(held, s.readUncached(held, func(*handle) error { return nil }))
 		}
 	}
-	for _, name := range names {
+	for _, file := range parseNames(names) {
+		if ctx.Err() != nil {
+			break
+		}
 		// A file that is being published or removed is found here too; adoptFile then changes nothing.
-		if file, isSegment := parseName(name); isSegment && s.findExact(file.id.Range) == nil && ctx.Err() == nil {
-			_ = s.adoptFile(ctx, s.getPath(file), file) // The next call tries again.
+		if !s.Holds(file.id.Range) {
+			_ = s.adoptFile(ctx, s.files.getPath(file), file) // The next call tries again.
 		}
 	}
-	s.removeOrphans(getReplicatedLedger())
-	s.removeOrphanChecksums()
-	s.removeOrphanLayouts()
-	s.ReportForeign()
+	s.removeOrphanObjects(getReplicatedLedger())
+	s.checksums.removeOrphans()
+	s.Objects.RemoveOrphanLayouts()
+	s.Foreign.ReportFiles()
 }
 
 // Check is the result of the deep check of one segment.
@@ -141,22 +142,20 @@ type Check struct {
 // CheckSegments reopens each segment that intersects within, recomputes all its
 // checksums and hashes, and quarantines it if it is damaged.
 func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check, error) {
-	entries := slices.DeleteFunc(s.listEntries(), func(held *entry) bool {
-		return held.id.Range.Last < within.First || within.Last < held.id.Range.First
-	})
+	entries := slices.DeleteFunc(s.table.listEntries(), func(held *entry) bool { return !held.intersects(within) })
 	checks := make([]Check, len(entries))
 	var group errgroup.Group
 	group.SetLimit(machine.GetCoreCount())
 	for i, held := range entries {
 		group.Go(func() error {
-			if err := s.checkSlots.Acquire(ctx, 1); err != nil {
+			if err := s.checker.slots.Acquire(ctx, 1); err != nil {
 				return err
 			}
-			defer s.checkSlots.Release(1)
+			defer s.checker.slots.Release(1)
 			var receipt *chain.Receipt
 			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
 				receipt = &opened.reader.Info().Receipt
-				return s.checkContent(ctx, opened.reader)
+				return s.checker.checkContent(ctx, opened.reader)
 			}))
 			switch damage, isDamaged := errors.AsType[*damageError](err); {
 			case err == nil:
@@ -173,4 +172,14 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 		return nil, err
 	}
 	return slices.DeleteFunc(checks, func(check Check) bool { return check.Range.First == 0 }), nil
+}
+
+// CheckClonedMerges quarantines the stitched segment of checkpoint if it was cloned with a false pending merge in that state file.
+// unprovenCause is not empty if the file was cloned, and Options.ProveMerges has no proof of it.
+func (s *Store) CheckClonedMerges(ctx context.Context, checkpoint chain.Sequence) (unprovenCause string, _ error) {
+	err := s.ReadInScope(ScopeStitched, checkpoint, func(source *segment.Reader) (err error) {
+		unprovenCause, err = s.checker.checkClonedMerges(ctx, source, checkpoint)
+		return err
+	})
+	return unprovenCause, err
 }

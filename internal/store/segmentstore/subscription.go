@@ -20,52 +20,22 @@ const (
 type Subscription struct {
 	store     *Store
 	inventory []*entry
-	notify    func()
-	changes   []protocol.SegmentChange // guarded by store.mutex
-	// omitted holds the members that the inventory lacks because they were unreadable. It is guarded by store.mutex.
-	omitted []*entry
+	queue     *changeQueue
 }
 
 // Subscribe starts a subscription and ends the previous one. notify is called
 // after each change and must not block.
 func (s *Store) Subscribe(notify func()) *Subscription {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.subscription = &Subscription{store: s, inventory: s.collectEntries(), notify: notify}
-	return s.subscription
-}
-
-// add requires store.mutex. A nil u is allowed.
-func (u *Subscription) add(change protocol.SegmentChange) {
-	if u != nil {
-		u.changes = append(u.changes, change)
-		u.notify()
-	}
+	inventory, queue := s.table.subscribe(notify)
+	return &Subscription{store: s, inventory: inventory, queue: queue}
 }
 
 // Close stops collecting changes.
-func (u *Subscription) Close() {
-	u.store.mutex.Lock()
-	defer u.store.mutex.Unlock()
-	if u.store.subscription == u {
-		u.store.subscription = nil
-	}
-}
+func (u *Subscription) Close() { u.queue.close() }
 
 // TakeChanges returns the oldest changes that were not taken yet, at most
 // protocol.MaxBatchItems, and notifies again if more remain.
-func (u *Subscription) TakeChanges() []protocol.SegmentChange {
-	u.store.mutex.Lock()
-	defer u.store.mutex.Unlock()
-	count := min(len(u.changes), protocol.MaxBatchItems)
-	taken := u.changes[:count:count]
-	if u.changes = u.changes[count:]; len(u.changes) > 0 {
-		u.notify()
-	} else {
-		u.changes = nil
-	}
-	return taken
-}
+func (u *Subscription) TakeChanges() []protocol.SegmentChange { return u.queue.take() }
 
 // InventoryBatch is the inventory fields of one protocol.StoreReport.
 type InventoryBatch struct {
@@ -83,14 +53,15 @@ func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[Inve
 		sortEntries(entries)
 		var named, described []*entry
 		for _, held := range entries {
-			if ledgers := held.id.Range; ledgers.Last < receiptsFrom && u.store.options.Identity.SegmentSize.IsFull(ledgers) && held.isStitched.Load() {
+			needsReceipt := held.id.Range.Last >= receiptsFrom || !u.store.table.segmentSize.IsFull(held.id.Range)
+			if held.isStitched.Load() && !needsReceipt {
 				named = append(named, held)
 			} else {
 				described = append(described, held)
 			}
 		}
 		for batch := range slices.Chunk(named, protocol.MaxBatchItems) {
-			if !yield(InventoryBatch{Held: u.store.groupRuns(batch)}, nil) {
+			if !yield(InventoryBatch{Held: u.groupRuns(batch)}, nil) {
 				return
 			}
 		}
@@ -104,42 +75,32 @@ func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[Inve
 }
 
 // groupRuns describes entries, which are full segments in ascending order.
-func (s *Store) groupRuns(entries []*entry) (runs []protocol.HeldRun) {
+func (u *Subscription) groupRuns(entries []*entry) (runs []protocol.HeldRun) {
 	for i, held := range entries {
 		if i == 0 || entries[i-1].id.Range.Last+1 != held.id.Range.First {
 			runs = append(runs, protocol.HeldRun{First: held.id.Range.First})
 		}
 		run := &runs[len(runs)-1]
 		run.Digests = append(run.Digests, held.id.Digest)
-		run.Sizes = append(run.Sizes, s.measureEntry(held))
+		run.Sizes = append(run.Sizes, u.store.measureEntry(held))
 	}
 	return runs
 }
 
 // announceOmitted adds a change for each member that the subscription's inventory omitted and that is readable now.
 func (s *Store) announceOmitted() {
-	s.mutex.Lock()
-	u := s.subscription
-	if u == nil || len(u.omitted) == 0 {
-		s.mutex.Unlock()
-		return
-	}
-	omitted := u.omitted
-	u.omitted = nil
-	s.mutex.Unlock()
+	queue, omitted := s.table.takeOmitted()
+	u := &Subscription{store: s, queue: queue}
 	for _, previous := range omitted {
-		held := s.findExact(previous.id.Range) // A conversion may have replaced the file.
+		held := s.table.findExact(previous.id.Range) // A conversion may have replaced the file.
 		if held == nil {
 			continue
 		}
-		changes, err := u.readReceipts([]*entry{held})
-		s.mutex.Lock()
-		if err != nil || !slices.Contains(s.entries[s.options.Identity.SegmentSize.Index(held.id.Range.First)], held) {
-			u.omitted = append(u.omitted, held)
-		} else if len(changes) > 0 {
-			u.add(changes[0])
+		if changes, err := u.readReceipts([]*entry{held}); err != nil {
+			queue.omit(held)
+		} else {
+			queue.announce(held, changes)
 		}
-		s.mutex.Unlock()
 	}
 }
 
@@ -154,10 +115,8 @@ func (u *Subscription) readReceipts(entries []*entry) ([]protocol.SegmentChange,
 				changes[i] = s.describeAddition(held, &opened.reader.Info().Receipt)
 				return nil
 			}))
-			if s.isUnreadable(held, err) {
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				u.omitted = append(u.omitted, held)
+			if s.files.isUnreadable(held, err) {
+				u.queue.omit(held)
 			} else if !errors.Is(err, ErrNotHeld) {
 				return err
 			}

@@ -1,4 +1,4 @@
-package segmentstore
+package objectfiles
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store/localdisk"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -15,11 +16,11 @@ import (
 const brokenTransferTimeout = 4 * protocol.HeartbeatInterval
 
 // GetObjectOffset returns where a transfer of an object of sizeBytes can resume.
-func (s *Store) GetObjectOffset(id segment.ObjectID, sizeBytes int64) int64 {
+func (d *Directory) GetObjectOffset(id segment.ObjectID, sizeBytes int64) int64 {
 	part := objectFile{id, sizeBytes}
-	s.objects.mutex.Lock()
-	done := s.objects.writing[part]
-	s.objects.mutex.Unlock()
+	d.mutex.Lock()
+	done := d.writing[part]
+	d.mutex.Unlock()
 	if done != nil {
 		select {
 		case <-done:
@@ -27,7 +28,7 @@ func (s *Store) GetObjectOffset(id segment.ObjectID, sizeBytes int64) int64 {
 			return 0
 		}
 	}
-	file, err := s.options.FS.Open(s.getObjectPath(part.getName(partialSuffix)))
+	file, err := d.options.FS.Open(d.getPath(part.getName(partialSuffix)))
 	if err != nil {
 		return 0
 	}
@@ -43,66 +44,72 @@ func (s *Store) GetObjectOffset(id segment.ObjectID, sizeBytes int64) int64 {
 // PutTrustedObject stores an object of sizeBytes from a sender within the node. source holds the part from offset:
 // 0, or the result of GetObjectOffset. It returns nil once the object is durable. As for a segment, only the checksums
 // are verified, unless the object is joined from several transfers. It is idempotent, and errors match those of package storeclient.
-func (s *Store) PutTrustedObject(id segment.ObjectID, offset, sizeBytes int64, source io.Reader) error {
-	return s.putObject(objectFile{id, sizeBytes}, offset, source, offset > 0)
+func (d *Directory) PutTrustedObject(id segment.ObjectID, offset, sizeBytes int64, source io.Reader) error {
+	return d.putObject(objectFile{id, sizeBytes}, offset, source, offset > 0)
 }
 
-func (s *Store) putObject(added objectFile, offset int64, source io.Reader, needsProof bool) error {
-	if offset < 0 || offset >= added.sizeBytes || offset%segment.ObjectPageBytes != 0 {
+func (d *Directory) putObject(added objectFile, offset int64, source io.Reader, needsProof bool) error {
+	if !isPageStart(offset, added.sizeBytes-1) {
 		return fmt.Errorf("offset %d is not the start of a page of an object of %d bytes", offset, added.sizeBytes)
 	}
-	space, err := s.reserveSpace(added.sizeBytes - offset)
+	space, err := d.options.Disk.ReserveSpace(added.sizeBytes - offset)
 	if err != nil {
 		return err
 	}
-	defer space.release()
-	path := s.getObjectPath(added.getName(partialSuffix))
-	s.objects.mutex.Lock()
-	isBusy := s.objects.writing[added] != nil
+	defer space.Release()
+	path := d.getPath(added.getName(partialSuffix))
+	d.mutex.Lock()
+	isBusy := d.writing[added] != nil
 	if !isBusy {
-		s.objects.writing[added] = make(chan struct{})
+		d.writing[added] = make(chan struct{})
 	}
-	s.objects.mutex.Unlock()
+	d.mutex.Unlock()
 	switch {
 	case !isBusy:
 		defer func() {
-			s.objects.mutex.Lock()
-			defer s.objects.mutex.Unlock()
-			close(s.objects.writing[added])
-			delete(s.objects.writing, added)
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			close(d.writing[added])
+			delete(d.writing, added)
 		}()
 	case offset > 0:
 		return fmt.Errorf("another transfer has resumed object %s", added.id)
 	default: // The other sender may be paused.
-		path = s.getObjectPath(s.getTemporaryName())
+		path = d.getPath(d.options.Disk.NewTemporaryName())
 	}
-	err = s.receiveObject(path, added, offset, io.LimitReader(source, added.sizeBytes-offset), space, needsProof)
+	err = d.receiveObject(path, added, offset, io.LimitReader(source, added.sizeBytes-offset), space, needsProof)
 	if err == nil {
-		err = s.publishTransfer(path, added, needsProof)
+		err = d.publishTransfer(path, added, needsProof)
 	}
-	if err != nil && (isBusy || IsWriteFailure(err) || errors.Is(err, segment.ErrCorrupt)) {
-		_ = s.options.FS.Remove(path) // otherwise it is removed as an orphan
+	if err == nil {
+		return nil
+	}
+	isResumable := !isBusy && !localdisk.IsWriteFailure(err) && !errors.Is(err, segment.ErrCorrupt)
+	if !isResumable {
+		_ = d.options.FS.Remove(path) // otherwise it is removed as an orphan
 	}
 	if offset > 0 && errors.Is(err, segment.ErrCorrupt) { // The earlier part may be at fault.
 		return fmt.Errorf("resume object %s at offset %d: %s", added.id, offset, err.Error())
 	}
-	return s.classifyPutError(err, added.sizeBytes)
+	return d.options.Disk.ClassifyPutError(err, added.sizeBytes)
 }
 
 // openObjectFile keeps what an earlier transfer has received, even if the next one starts again.
-func (s *Store) openObjectFile(path string) (file vfs.File, err error) {
-	if err = s.options.FS.MkdirAll(s.getObjectPath("")); err == nil {
-		file, err = s.options.FS.OpenReadWrite(path)
+func (d *Directory) openObjectFile(path string) (file vfs.File, err error) {
+	if err = d.options.FS.MkdirAll(d.path); err == nil {
+		file, err = d.options.FS.OpenReadWrite(path)
 	}
 	if err != nil {
-		return nil, diskError{err}
+		return nil, localdisk.WriteError{Err: err}
 	}
 	return file, nil
 }
 
 // receiveObject leaves a checked and synced object at path.
-func (s *Store) receiveObject(path string, added objectFile, offset int64, source io.Reader, space *reservation, needsProof bool) error {
-	file, err := s.openObjectFile(path)
+func (d *Directory) receiveObject(
+	path string, added objectFile, offset int64, source io.Reader, space *localdisk.Reservation, needsProof bool,
+) error {
+	file, err := d.openObjectFile(path)
 	if err != nil {
 		return err
 	}
@@ -111,9 +118,10 @@ func (s *Store) receiveObject(path string, added objectFile, offset int64, sourc
 	if offset > 0 {
 		output = io.NewOffsetWriter(file, offset)
 	}
-	writer := startObjectWriter(space, added.id, offset, output, "")
+	writer := d.startObjectWriter(space, added.id, offset, output, "")
 	defer writer.close()
-	if output = io.MultiWriter(admissionWriter{space}, writer); needsProof {
+	output = io.MultiWriter(space.AnnounceWrites(), writer)
+	if needsProof {
 		err = copyAndProveObject(output, source, added.id, io.NewSectionReader(file, 0, offset))
 	} else {
 		err = segment.CopyObjectPages(output, source, added.id, offset)
@@ -125,7 +133,7 @@ func (s *Store) receiveObject(path string, added objectFile, offset int64, sourc
 		return err
 	}
 	if err := file.Sync(); err != nil {
-		return diskError{err}
+		return localdisk.WriteError{Err: err}
 	}
 	return nil
 }
@@ -148,26 +156,30 @@ func copyAndProveObject(output io.Writer, rest io.Reader, id segment.ObjectID, p
 }
 
 // publishTransfer is publishObject, except that an object without a proof of its hash never replaces an intact one, which may be stitched.
-func (s *Store) publishTransfer(path string, added objectFile, isProven bool) error {
-	if isRedundant := !isProven && s.GetObjectSize(added.id) > 0 && s.HoldsObject(added.id); isRedundant {
-		_ = s.options.FS.Remove(path) // otherwise it is removed as an orphan
-		return nil
+func (d *Directory) publishTransfer(path string, added objectFile, isProven bool) error {
+	if isProven || d.GetObjectSize(added.id) == 0 {
+		return d.publishObject(path, added)
 	}
-	return s.publishObject(path, added)
+	isIntact := d.HoldsObject(added.id)
+	if !isIntact {
+		return d.publishObject(path, added)
+	}
+	_ = d.options.FS.Remove(path) // otherwise it is removed as an orphan
+	return nil
 }
 
 // publishObject renames the synced file at path to its final name, and replaces any earlier copy.
-func (s *Store) publishObject(path string, added objectFile) error {
-	s.keepObject(added.id)
-	err := s.options.FS.Rename(path, s.getObjectPath(added.getName(objectSuffix)))
+func (d *Directory) publishObject(path string, added objectFile) error {
+	d.keepObject(added.id)
+	err := d.options.FS.Rename(path, d.GetObjectPath(added.id, added.sizeBytes))
 	if err == nil {
-		err = s.options.FS.SyncDirectory(s.getObjectPath(""))
+		err = d.options.FS.SyncDirectory(d.path)
 	}
 	if err != nil {
-		return diskError{err}
+		return localdisk.WriteError{Err: err}
 	}
-	s.objects.mutex.Lock()
-	defer s.objects.mutex.Unlock()
-	s.objects.setSize(added.id, added.sizeBytes) // A copy of another size is now an orphan.
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.setSize(added.id, added.sizeBytes) // A copy of another size is now an orphan.
 	return nil
 }

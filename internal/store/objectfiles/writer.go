@@ -1,4 +1,4 @@
-package segmentstore
+package objectfiles
 
 import (
 	"io"
@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/platform/tail"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/localdisk"
 )
 
 // objectBlockBytes is the size of a write to an object's file. An object is one stream with one write in
@@ -20,9 +21,10 @@ var objectBlockPool = sync.Pool{New: func() any { return new([objectBlockBytes]b
 
 // objectWriter writes one block of an object's file while the next is filled. Write, finish and close belong to one goroutine.
 type objectWriter struct {
-	space  *reservation
-	id     segment.ObjectID
-	output io.Writer
+	directory *Directory
+	space     *localdisk.Reservation
+	id        segment.ObjectID
+	output    io.Writer
 	// followedPath is the path of the file if other stores may copy it before it is complete, and otherwise empty.
 	followedPath string
 	// written is what the file has received from this writer.
@@ -35,21 +37,25 @@ type objectWriter struct {
 }
 
 // startObjectWriter returns a writer of the part of object id from offset. The caller must call finish, and then close.
-func startObjectWriter(space *reservation, id segment.ObjectID, offset int64, output io.Writer, followedPath string) *objectWriter {
-	s, w := space.store, &objectWriter{space: space, id: id, output: diskWriter{output}, followedPath: followedPath}
+func (d *Directory) startObjectWriter(
+	space *localdisk.Reservation, id segment.ObjectID, offset int64, output io.Writer, followedPath string,
+) *objectWriter {
+	w := &objectWriter{directory: d, space: space, id: id, output: localdisk.Writer{File: output}, followedPath: followedPath}
 	w.block, w.spareBlock = objectBlockPool.Get().(*[objectBlockBytes]byte)[:0], objectBlockPool.Get().(*[objectBlockBytes]byte)[:0]
 	w.sizeBytes.Store(offset)
-	space.waitForWrite = w.waitForBlockWrite
-	s.objects.mutex.Lock()
-	defer s.objects.mutex.Unlock()
-	s.objects.writers = append(s.objects.writers, w)
+	space.WaitForWrite = w.waitForBlockWrite
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.writers = append(d.writers, w)
 	return w
 }
 
 func (w *objectWriter) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0; {
 		count := min(len(rest), objectBlockBytes-len(w.block))
-		if w.block, rest = append(w.block, rest[:count]...), rest[count:]; len(w.block) < objectBlockBytes {
+		w.block = append(w.block, rest[:count]...)
+		rest = rest[count:]
+		if len(w.block) < objectBlockBytes {
 			break
 		}
 		if err := w.startBlockWrite(); err != nil {
@@ -63,14 +69,17 @@ func (w *objectWriter) Write(data []byte) (int, error) {
 // waitForBlockWrite empties spareBlock.
 func (w *objectWriter) waitForBlockWrite() error {
 	err := w.write.Wait()
-	w.space.markWritten(len(w.spareBlock))
+	w.space.MarkWritten(len(w.spareBlock))
 	w.spareBlock = w.spareBlock[:0]
 	return err
 }
 
 func (w *objectWriter) startBlockWrite() error {
-	if err := w.waitForBlockWrite(); err != nil || len(w.block) == 0 {
+	if err := w.waitForBlockWrite(); err != nil {
 		return err
+	}
+	if len(w.block) == 0 {
+		return nil
 	}
 	full := w.block
 	w.block, w.spareBlock = w.spareBlock, full
@@ -96,18 +105,18 @@ func (w *objectWriter) finish(sourceErr error) error {
 
 // close unregisters w. Until then GetObjectProgress counts its file, which may be waiting for a sync.
 func (w *objectWriter) close() {
-	t := &w.space.store.objects
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.writers = slices.DeleteFunc(t.writers, func(other *objectWriter) bool { return other == w })
+	d := w.directory
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.writers = slices.DeleteFunc(d.writers, func(other *objectWriter) bool { return other == w })
 }
 
 // GetObjectProgress returns the size of the largest file of an object, whether that is complete or being written, or 0.
-func (s *Store) GetObjectProgress(id segment.ObjectID) int64 {
-	s.objects.mutex.Lock()
-	defer s.objects.mutex.Unlock()
-	sizeBytes := s.objects.sizes[id]
-	for _, writer := range s.objects.writers {
+func (d *Directory) GetObjectProgress(id segment.ObjectID) int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	sizeBytes := d.sizes[id]
+	for _, writer := range d.writers {
 		if writer.id == id {
 			sizeBytes = max(sizeBytes, writer.sizeBytes.Load())
 		}
@@ -116,10 +125,10 @@ func (s *Store) GetObjectProgress(id segment.ObjectID) int64 {
 }
 
 // GetLargestTransferBytes returns the size so far of the largest object that is being written, or 0.
-func (s *Store) GetLargestTransferBytes() (sizeBytes int64) {
-	s.objects.mutex.Lock()
-	defer s.objects.mutex.Unlock()
-	for _, writer := range s.objects.writers {
+func (d *Directory) GetLargestTransferBytes() (sizeBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, writer := range d.writers {
 		sizeBytes = max(sizeBytes, writer.sizeBytes.Load())
 	}
 	return sizeBytes
