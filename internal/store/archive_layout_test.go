@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
@@ -38,7 +40,7 @@ func newObjectCluster(t *testing.T, statedBytes int64) *objectCluster {
 	largest := slices.IndexFunc(buckets, func(bucket chain.Bucket) bool { return bucket.SizeBytes() > 6<<20 })
 	buckets[largest] = statedBucket{buckets[largest], statedBytes}
 	var gzipBucket bytes.Buffer
-	requireNoError(t, archive.WriteBucketFile(&gzipBucket, buckets[largest]))
+	require.NoError(t, archive.WriteBucketFile(&gzipBucket, buckets[largest]))
 	c := &objectCluster{testCluster: newCluster(t)}
 	file, objects := source.WriteSegmentWithObjects(t, segmentSize.Range(0))
 	for id, object := range objects {
@@ -50,8 +52,8 @@ func newObjectCluster(t *testing.T, statedBytes int64) *objectCluster {
 }
 
 func (c *objectCluster) uploadReplica(s *testStore, object []byte) {
-	requireNoError(c.t, c.client.UploadObject(c.t.Context(), s.Address, c.id.String(), bytes.NewReader(object), int64(len(object)), nil))
-	requireNoError(c.t, s.upload(c.segment))
+	require.NoError(c.t, c.client.UploadObject(c.t.Context(), s.Address, c.id.String(), bytes.NewReader(object), int64(len(object)), nil))
+	require.NoError(c.t, s.upload(c.segment))
 }
 
 // otherBucket is well formed, and is no bucket of the chain.
@@ -60,14 +62,14 @@ var otherBucket = archive.AppendRecord(nil, []byte("abcd"))
 // encodeObject returns an object with c.id and valid pages, whatever content is.
 func (c *objectCluster) encodeObject(content []byte) []byte {
 	var file bytes.Buffer
-	requireNoError(c.t, segment.EncodeFile(&file, bytes.NewReader(content)))
+	require.NoError(c.t, segment.EncodeFile(&file, bytes.NewReader(content)))
 	return c.wrapFile(file.Bytes())
 }
 
 // wrapFile returns the object with c.id whose stored file is file.
 func (c *objectCluster) wrapFile(file []byte) []byte {
 	var object bytes.Buffer
-	requireNoError(c.t, segment.WriteObject(&object, c.id, func(output io.Writer) error {
+	require.NoError(c.t, segment.WriteObject(&object, c.id, func(output io.Writer) error {
 		_, err := output.Write(file)
 		return err
 	}))
@@ -77,7 +79,7 @@ func (c *objectCluster) wrapFile(file []byte) []byte {
 // openBucket requires a file with the size of the archive's.
 func (c *objectCluster) openBucket(s *testStore, access reader.Access) *reader.File {
 	file, err := s.reader.OpenArchiveFile(c.t.Context(), archive.File{Category: archive.CategoryBucket, Bucket: c.id.Hash}, access)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	if file.ReadSeeker == nil || file.SizeBytes != int64(len(c.gzipBucket)) {
 		c.t.Fatalf("store %s, access %d: expected a seekable file of %d bytes, actual %+v", s.Name, access, len(c.gzipBucket), file)
 	}
@@ -121,7 +123,7 @@ func TestLargeObjectIsServedWithItsSizeAndInRanges(t *testing.T) {
 		for _, offset := range []int64{file.SizeBytes - rangeBytes, 0, file.SizeBytes / 2} {
 			actual := make([]byte, rangeBytes)
 			_, err := file.Seek(offset, io.SeekStart)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if _, err = io.ReadFull(file, actual); err != nil || !bytes.Equal(actual, c.gzipBucket[offset:][:rangeBytes]) {
 				t.Errorf("the range from %d differs from the archive's file; error %v", offset, err)
 			}
@@ -136,7 +138,7 @@ func TestGzipObjectIsServedOnlyWithItsHash(t *testing.T) {
 		var otherFile bytes.Buffer
 		compressor := gzip.NewWriter(&otherFile)
 		_, err := compressor.Write(otherBucket)
-		requireNoError(t, errors.Join(err, compressor.Close()))
+		require.NoError(t, errors.Join(err, compressor.Close()))
 		c.uploadReplica(c.stores[0], c.wrapFile(otherFile.Bytes()))
 		c.uploadReplica(c.stores[1], c.wrapFile(c.gzipBucket))
 		for _, s := range c.stores {

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/wire/transport"
@@ -24,14 +26,14 @@ func testStoreWithAnOrphanObjectRelaysItsRequest(t *testing.T) {
 	defer client.CloseIdleConnections()
 	for id, object := range objects {
 		for _, s := range stores {
-			requireNoError(t, c.client.UploadObject(t.Context(), s.Address, id.String(), bytes.NewReader(object), int64(len(object)), nil))
+			require.NoError(t, c.client.UploadObject(t.Context(), s.Address, id.String(), bytes.NewReader(object), int64(len(object)), nil))
 		}
-		requireNoError(t, stores[1].upload(file))
+		require.NoError(t, stores[1].upload(file))
 		for query, expectedCode := range map[string]int{"": http.StatusOK, "&local=true": http.StatusNotFound} {
 			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("https://%s%s?id=%s&offset=0%s", stores[0].Address, clonesource.ObjectsPath, id, query), nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			reply, err := client.Do(request)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			content, err := io.ReadAll(reply.Body)
 			reply.Body.Close()
 			if err != nil || reply.StatusCode != expectedCode || expectedCode == http.StatusOK && !bytes.Equal(content, object) {
@@ -50,12 +52,12 @@ func testStoreServesASegmentWithoutTheKeyOfItsSource(t *testing.T) {
 	c := newCluster(t)
 	s, client := c.startStores(1)[0], transport.NewBulkClient(c.credentials)
 	defer client.CloseIdleConnections()
-	requireNoError(t, s.upload(source.WriteClonedSegment(t, ledgers, segmenttest.SourceURLWithKey)))
+	require.NoError(t, s.upload(source.WriteClonedSegment(t, ledgers, segmenttest.SourceURLWithKey)))
 	s.stitch(source, ledgers)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+s.Address+clonesource.FormatRangeQuery(clonesource.SegmentsPath, ledgers), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reply, err := client.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer reply.Body.Close()
 	if actual, err := io.ReadAll(reply.Body); err != nil || !bytes.Equal(source.WriteClonedSegment(t, ledgers, segmenttest.RedactedSourceURL), actual) {
 		t.Errorf("expected the segment with a redacted source, actual status %d with %d bytes, error %v", reply.StatusCode, len(actual), err)

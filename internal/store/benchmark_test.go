@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
@@ -51,7 +53,7 @@ func BenchmarkUpload(b *testing.B) {
 				})
 				b.StopTimer()
 				s.stop()
-				requireNoError(b, os.RemoveAll(s.options.Directory))
+				require.NoError(b, os.RemoveAll(s.options.Directory))
 				b.StartTimer()
 			}
 			b.ReportMetric(float64(b.N*len(contents))/b.Elapsed().Seconds(), "segments/s")

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
@@ -35,13 +37,13 @@ func newAccountBucketFile(b *testing.B, contentBytes int) (segment.ObjectID, []b
 		hasher.Write(record)
 		_, _ = compressor.Write(record) // Close returns the error.
 	}
-	requireNoError(b, compressor.Close())
+	require.NoError(b, compressor.Close())
 	return segment.ObjectID{Checkpoint: 63, Hash: [32]byte(hasher.Sum(nil))}, file.Bytes()
 }
 
 func getProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -51,7 +53,7 @@ func BenchmarkDeepBucket(b *testing.B) {
 	totals := map[string]float64{}
 	measureStep := func(name string, step func() error) {
 		startTime, startCPUTime := time.Now(), getProcessCPUTime(b)
-		requireNoError(b, step())
+		require.NoError(b, step())
 		totals[name+"-s"] += time.Since(startTime).Seconds()
 		totals[name+"-core-s"] += (getProcessCPUTime(b) - startCPUTime).Seconds()
 	}
@@ -77,7 +79,7 @@ func BenchmarkDeepBucket(b *testing.B) {
 			return err
 		})
 		s.stop()
-		requireNoError(b, os.RemoveAll(s.options.Directory))
+		require.NoError(b, os.RemoveAll(s.options.Directory))
 	}
 	for unit, total := range totals {
 		b.ReportMetric(total/float64(b.N), unit)

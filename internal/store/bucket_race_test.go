@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store"
 	"ledgersync/internal/testutil"
@@ -47,7 +49,7 @@ func testRacingLoadReportsItsProgressAndEndsWithItsRequest(t *testing.T) {
 	cancel()
 	testutil.WaitUntil(t, "the store has abandoned the load", func() bool { return getStatus() == storeclient.BucketAbsent })
 	isComplete.Store(true)
-	requireNoError(t, c.client.RaceBucket(t.Context(), route, file.Bucket))
+	require.NoError(t, c.client.RaceBucket(t.Context(), route, file.Bucket))
 	if actual := getStatus(); actual != storeclient.BucketComplete {
 		t.Fatalf("expected the status %q, actual %q", storeclient.BucketComplete, actual)
 	}

@@ -45,8 +45,6 @@ const (
 
 var (
 	testIdentity = protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: segmentSize}
-
-	requireNoError = require.NoError
 )
 
 func TestMain(m *testing.M) {
@@ -152,7 +150,7 @@ func newMemoryHosts(t testing.TB) func(name string) host {
 		t.Cleanup(server.Kill)
 		t.Cleanup(client.Kill)
 		listener, err := server.Listen(7000)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		addDelay := func(other host, delay time.Duration) func() {
 			otherName, _, _ := strings.Cut(other.listener.Addr().String(), ":")
 			return network.AddDelay([]string{name}, []string{otherName}, delay)
@@ -179,7 +177,7 @@ func (c *testCluster) startMirror(handle http.HandlerFunc) string {
 
 func startCluster(t testing.TB, startHost func(name string) host) *testCluster {
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	local := startHost("coordinator")
 	credentials = credentials.WithDialer(local.dial)
 	c := &testCluster{
@@ -477,7 +475,7 @@ func (s *testStore) upload(content []byte) error {
 func (s *testStore) uploadRanges(source *segmenttest.Chain, ranges ...chain.Range) {
 	s.cluster.t.Helper()
 	for _, ledgers := range ranges {
-		requireNoError(s.cluster.t, s.upload(source.WriteSegment(s.cluster.t, ledgers)))
+		require.NoError(s.cluster.t, s.upload(source.WriteSegment(s.cluster.t, ledgers)))
 	}
 }
 
@@ -485,7 +483,7 @@ func (s *testStore) uploadRanges(source *segmenttest.Chain, ranges ...chain.Rang
 func (s *testStore) listFiles(subdirectory string) []string {
 	directory := filepath.Join(s.options.Directory, subdirectory)
 	paths, err := s.options.FS.List(directory)
-	requireNoError(s.cluster.t, err)
+	require.NoError(s.cluster.t, err)
 	for i := range paths {
 		paths[i] = filepath.Join(directory, paths[i])
 	}
@@ -495,14 +493,14 @@ func (s *testStore) listFiles(subdirectory string) []string {
 
 func flipBit(t testing.TB, fileSystem vfs.FS, path string, offset int64) {
 	file, err := fileSystem.OpenReadWrite(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	var value [1]byte
 	_, err = file.ReadAt(value[:], offset)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	value[0] ^= 4
 	_, err = file.WriteAt(value[:], offset)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func computeDigests(source *segmenttest.Chain) (digests []chain.Hash) {
@@ -524,7 +522,7 @@ func (c *testCluster) startReplicatedStores(source *segmenttest.Chain) []*testSt
 	last := source.GetRange().Last
 	for i := 0; i <= segmentSize.Index(last); i++ {
 		content := source.WriteSegment(t, segmentSize.Range(i))
-		requireNoError(t, errors.Join(stores[i%3].upload(content), stores[(i+1)%3].upload(content)))
+		require.NoError(t, errors.Join(stores[i%3].upload(content), stores[(i+1)%3].upload(content)))
 	}
 	for _, s := range stores {
 		s.applyState(protocol.StoreState{Digests: computeDigests(source)})

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/migration"
 	"ledgersync/internal/stellar/chain"
@@ -71,7 +73,7 @@ func (n *realNode) stitchSegment(index int) {
 		record.Watermark = newWatermark(n.source, ledgers.Last)
 		return nil
 	})
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	time.Sleep(time.Second) // Learners save the record in the background.
 }
 

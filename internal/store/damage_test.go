@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/vfs"
@@ -16,16 +18,16 @@ import (
 // segmentFaults damages the file at path.
 var segmentFaults = map[string]func(t *testing.T, s *testStore, path string){
 	"flipped bit": func(t *testing.T, s *testStore, path string) { flipBit(t, s.options.FS, path, 100) },
-	"deleted":     func(t *testing.T, s *testStore, path string) { requireNoError(t, s.options.FS.Remove(path)) },
+	"deleted":     func(t *testing.T, s *testStore, path string) { require.NoError(t, s.options.FS.Remove(path)) },
 	"truncated": func(t *testing.T, s *testStore, path string) {
 		content, err := vfs.ReadFile(s.options.FS, path)
-		requireNoError(t, err)
-		requireNoError(t, vfs.WriteFile(s.options.FS, path, content[:len(content)/2]))
+		require.NoError(t, err)
+		require.NoError(t, vfs.WriteFile(s.options.FS, path, content[:len(content)/2]))
 	},
 	"replaced by another segment": func(t *testing.T, s *testStore, path string) {
 		content, err := vfs.ReadFile(s.options.FS, s.listFiles("segments")[1])
-		requireNoError(t, err)
-		requireNoError(t, vfs.WriteFile(s.options.FS, path, content))
+		require.NoError(t, err)
+		require.NoError(t, vfs.WriteFile(s.options.FS, path, content))
 	},
 }
 

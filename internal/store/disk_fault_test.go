@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -91,9 +93,9 @@ func testSegmentFileThatReturnsIsServedAgain(t *testing.T) {
 	source := newChain(t, 2)
 	s, fileSystem := startScrubbedStore(t, source)
 	path := s.listFiles("segments")[0]
-	requireNoError(t, fileSystem.Rename(path, "/absent"))
+	require.NoError(t, fileSystem.Rename(path, "/absent"))
 	s.waitForSegments(segmentSize.Range(1))
-	requireNoError(t, fileSystem.Rename("/absent", path))
+	require.NoError(t, fileSystem.Rename("/absent", path))
 	s.waitForSegments(segmentSize.Range(0), segmentSize.Range(1))
 	requireAllReads(t, s, source)
 }
@@ -128,7 +130,7 @@ func testBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 	s.waitForView("it has recovered", func(view *sessionView) bool {
 		return !view.lastReport.Disk.RefusesUploads() && len(view.lastReport.Problems) == 0 && s.hasSavedRecord()
 	})
-	requireNoError(t, s.upload(content))
+	require.NoError(t, s.upload(content))
 }
 
 func TestDamagedCopyIsDeletedOnceOtherStoresHaveAllReplicas(t *testing.T) {

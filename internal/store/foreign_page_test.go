@@ -5,6 +5,8 @@ import (
 	"io"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/reader"
@@ -24,21 +26,21 @@ func testArchiveFileWithAPageOfAnotherChainIsReadFromAReplica(t *testing.T) {
 	s := stores[0]
 	readFile := func() []byte {
 		file, err := s.reader.OpenArchiveFile(t.Context(), name, reader.AccessRandom)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := io.ReadAll(file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return content
 	}
 	expected := readFile()
 	stored, err := source.OpenSegment(t, ledgers).OpenFile(name)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, contentOffset, sizeBytes := stored.Outer()
 	pageOffset := (contentOffset + sizeBytes/2) / (pageBytes - 4) * pageBytes
 	file, err := s.options.FS.OpenReadWrite(s.listFiles("segments")[0])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	_, err = file.WriteAt(newOtherChain(t, 1).WriteSegment(t, ledgers)[pageOffset:][:pageBytes], pageOffset)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	testutil.WaitUntil(t, "the segment is quarantined", func() bool {
 		if !bytes.Equal(readFile(), expected) {
 			t.Fatalf("%s has other bytes", name.Path())

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
@@ -22,11 +24,11 @@ func (s *testStore) writeSegmentFile(subdirectory string, source *segmenttest.Ch
 	var file bytes.Buffer
 	original := source.OpenSegment(t, ledgers)
 	provenance := []chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: "https://node.example"}} // gives it another size than an upload
-	requireNoError(t, original.CopyWithProvenance(&file, original.Info().Engine, provenance))
+	require.NoError(t, original.CopyWithProvenance(&file, original.Info().Engine, provenance))
 	content := file.Bytes()
 	name := fmt.Sprintf("%010d-%010d-%016x-%d.segment", ledgers.First, ledgers.Last, original.Info().Receipt.GetSegmentID().Digest, len(content))
-	requireNoError(t, s.options.FS.MkdirAll(directory))
-	requireNoError(t, vfs.WriteFile(s.options.FS, filepath.Join(directory, name), content))
+	require.NoError(t, s.options.FS.MkdirAll(directory))
+	require.NoError(t, vfs.WriteFile(s.options.FS, filepath.Join(directory, name), content))
 	return name
 }
 
@@ -108,7 +110,7 @@ func testFileOfAnotherEngineIsNoCopy(t *testing.T) {
 	s := startStitchedStore(t, source, ranges...)
 	s.stop()
 	ownPaths := s.listFiles("segments")
-	requireNoError(t, s.options.FS.Remove(ownPaths[1])) // Its mark stays.
+	require.NoError(t, s.options.FS.Remove(ownPaths[1])) // Its mark stays.
 	for _, ledgers := range ranges {
 		s.writeSegmentFile("segments", other, ledgers)
 	}

@@ -5,6 +5,8 @@ import (
 	"io"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -25,13 +27,13 @@ func testObjectOfAnotherHashIsNotServedAndIsReplaced(t *testing.T) {
 	c.watermark.Store(63)
 	for id, object := range objects {
 		var forged bytes.Buffer
-		requireNoError(t, segment.WriteObject(&forged, id, func(output io.Writer) error {
+		require.NoError(t, segment.WriteObject(&forged, id, func(output io.Writer) error {
 			return segment.EncodeFile(output, bytes.NewReader(archive.AppendRecord(nil, []byte("abcd"))))
 		}))
 		for index, content := range [][]byte{forged.Bytes(), object} {
 			input := bytes.NewReader(content)
-			requireNoError(t, c.client.UploadObject(t.Context(), stores[index].Address, id.String(), input, input.Size(), nil))
-			requireNoError(t, stores[index].upload(file))
+			require.NoError(t, c.client.UploadObject(t.Context(), stores[index].Address, id.String(), input, input.Size(), nil))
+			require.NoError(t, stores[index].upload(file))
 		}
 		name := archive.File{Category: archive.CategoryBucket, Bucket: id.Hash}
 		if _, err := stores[0].reader.OpenArchiveFile(t.Context(), name, reader.AccessSequential); err == nil {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/migration"
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/stellar/chain"
@@ -60,16 +62,16 @@ func testUnusableDirectoriesAreRefusedUntouched(t *testing.T) {
 		}
 	}
 	lock, err := fileSystem.Lock(s.options.Directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireRefusal(s.options, vfs.ErrLocked)
-	requireNoError(t, lock.Close())
+	require.NoError(t, lock.Close())
 
 	other := s.options
 	other.NodeID = "other"
 	requireRefusal(other, nodestate.ErrOtherNode)
-	requireNoError(t, fileSystem.Remove("/store/identity.json")) // The record names the node too.
+	require.NoError(t, fileSystem.Remove("/store/identity.json")) // The record names the node too.
 	requireRefusal(other, nodestate.ErrOtherNode)
-	requireNoError(t, vfs.WriteFile(fileSystem, "/store/identity.json", []byte(`{"format_version": 4, "chain": 1}`)))
+	require.NoError(t, vfs.WriteFile(fileSystem, "/store/identity.json", []byte(`{"format_version": 4, "chain": 1}`)))
 	requireRefusal(s.options, nodestate.ErrUnknownVersion)
 }
 
@@ -80,9 +82,9 @@ func TestSegmentsOfAnotherChainAreRefusedWithoutARecord(t *testing.T) {
 		runSubtest(t, expected, func(t *testing.T) {
 			s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
 			s.stop()
-			requireNoError(t, vfs.WriteFile(s.options.FS, "/store/record", nil))
+			require.NoError(t, vfs.WriteFile(s.options.FS, "/store/record", nil))
 			if deletesIdentity {
-				requireNoError(t, s.options.FS.Remove("/store/identity.json"))
+				require.NoError(t, s.options.FS.Remove("/store/identity.json"))
 			}
 			c, segments := newCluster(t), s.listFiles("segments")
 			c.settings.Identity.Passphrase = "Another Network"
@@ -159,7 +161,7 @@ func testConditionOutlastsItsLeaderOnlyForAFailover(t *testing.T) {
 // damageFile changes one byte of a file, or with a negative offset deletes it.
 func damageFile(t *testing.T, fileSystem vfs.FS, path string, offset int) {
 	if offset < 0 {
-		requireNoError(t, fileSystem.Remove(path))
+		require.NoError(t, fileSystem.Remove(path))
 	} else {
 		flipBit(t, fileSystem, path, int64(offset))
 	}
@@ -181,8 +183,8 @@ func TestNoDamagedStateFileMovesASegment(t *testing.T) {
 			for offset := -1; offset < min(len(tree[path]), 300); offset++ {
 				options := newMemoryOptions("store")
 				for path, content := range tree {
-					requireNoError(t, options.FS.MkdirAll(filepath.Dir(path)))
-					requireNoError(t, vfs.WriteFile(options.FS, path, []byte(content)))
+					require.NoError(t, options.FS.MkdirAll(filepath.Dir(path)))
+					require.NoError(t, vfs.WriteFile(options.FS, path, []byte(content)))
 				}
 				damageFile(t, options.FS, path, offset)
 				s = s.cluster.startStore(options)

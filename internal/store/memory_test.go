@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -47,7 +49,7 @@ func testFilesAreDerivedForPeersWithinTheMemoryBudget(t *testing.T) {
 	file := archive.File{Category: archive.CategoryTransactions, Checkpoint: segmentSize.Range(1).Last}
 	requireBoundedReads(t, stores[1], func() { _, _ = stores[0].reader.OpenArchiveFile(t.Context(), file, reader.AccessRandom) })
 	_, err := stores[0].reader.OpenArchiveFile(t.Context(), file, reader.AccessRandom)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestSegmentChecksOfAllRequestsShareTheMemoryBudget(t *testing.T) {
@@ -108,7 +110,7 @@ func testSmallLedgerDoesNotLowerTheEstimateForDenseSegments(t *testing.T) {
 	requireLedger(t, s, source, 1)
 	estimatedBytes, totalBytes := s.reader.GetLargestLedgerBytes(), int64(0)
 	for ledger, err := range s.reader.ReadAllLedgers(t.Context(), segmentSize.Range(0)) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		totalBytes += ledger.GetMemoryBytes()
 	}
 	if meanBytes := totalBytes / 63; estimatedBytes < meanBytes/2 {
@@ -146,5 +148,5 @@ func testBlockedReadsOfOneSegmentLeaveMemoryForThePeersOtherReads(t *testing.T) 
 		attemptCount++
 		return attemptCount >= 8 && blockedCount.Load() > 0
 	})
-	requireNoError(t, readFile(t.Context(), 4))
+	require.NoError(t, readFile(t.Context(), 4))
 }

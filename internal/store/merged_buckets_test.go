@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/deeplevels"
 	"ledgersync/internal/stellar/archive"
@@ -29,10 +31,10 @@ func TestBucketComesFromTheMirrorsOnlyIfALocalMergeInputIsDamaged(t *testing.T) 
 		return archive.ParseState(data)
 	}
 	state, err := readState(t.Context(), commitCheckpoint)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	output := state.Levels[level].Curr
 	inputs, err := deeplevels.ListMergeInputs(t.Context(), readState, commitCheckpoint, output, level)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	for name, isDamaged := range map[string]bool{"intact": false, "damaged": true} {
 		test := func(t *testing.T) {
@@ -49,7 +51,7 @@ func TestBucketComesFromTheMirrorsOnlyIfALocalMergeInputIsDamaged(t *testing.T) 
 			s.applyState(protocol.StoreState{Stores: listStores(s)})
 			for _, input := range inputs {
 				_, err := c.client.QueryBucket(t.Context(), storeclient.BucketRoute{Address: s.Address}, input.Hash, nil)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			if isDamaged {
 				paths, _ := filepath.Glob(filepath.Join(s.options.Directory, "*", "*"+inputs[0].Hash.String()+"*"))
@@ -59,7 +61,7 @@ func TestBucketComesFromTheMirrorsOnlyIfALocalMergeInputIsDamaged(t *testing.T) 
 				flipBit(t, s.options.FS, paths[0], 1000)
 			}
 			_, err := c.client.QueryBucket(t.Context(), storeclient.BucketRoute{Address: s.Address, CommitCheckpoint: commitCheckpoint}, output, nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if _, isFetched := requestedPaths.Load("/" + archive.GetBucketPath(output)); isFetched != isDamaged {
 				t.Errorf("with isDamaged %t, the output was requested from the mirror: %t", isDamaged, isFetched)
 			}

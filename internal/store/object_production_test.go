@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/stellar/archive"
@@ -51,7 +52,7 @@ func newPaddedBucketFile(t *testing.T, randomBytes int) (chain.Hash, []byte) {
 		content = archive.AppendRecord(content, record)
 	}
 	var file bytes.Buffer
-	requireNoError(t, archive.WriteBucketFile(&file, bytes.NewReader(content)))
+	require.NoError(t, archive.WriteBucketFile(&file, bytes.NewReader(content)))
 	return sha256.Sum256(content), file.Bytes()
 }
 
@@ -111,7 +112,7 @@ func (f *objectFixture) startLoad() (wait func() error) {
 
 func (f *objectFixture) getProgress(s *testStore) int64 {
 	sizeBytes, err := f.client.FetchObjectProgress(f.t.Context(), s.Address, f.id.String())
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return sizeBytes
 }
 
@@ -130,10 +131,10 @@ func (f *objectFixture) startCopy(
 
 func (f *objectFixture) requireObject(s *testStore) {
 	var expected bytes.Buffer
-	requireNoError(f.t, segment.WriteObject(&expected, f.id, func(file io.Writer) error {
+	require.NoError(f.t, segment.WriteObject(&expected, f.id, func(file io.Writer) error {
 		return segment.EncodeFile(file, archive.NewDecompressor(bytes.NewReader(f.file)))
 	}))
-	requireNoError(f.t, f.client.FetchProducedObject(f.t.Context(), s.Address, f.id.String(), func(pages io.Reader, sizeBytes int64) error {
+	require.NoError(f.t, f.client.FetchProducedObject(f.t.Context(), s.Address, f.id.String(), func(pages io.Reader, sizeBytes int64) error {
 		actual, err := io.ReadAll(pages)
 		if !bytes.Equal(expected.Bytes(), actual) || sizeBytes != int64(expected.Len()) {
 			f.t.Errorf("store %s: expected an object of %d bytes, actual %d announced as %d", s.Name, expected.Len(), len(actual), sizeBytes)
@@ -157,8 +158,8 @@ func TestObjectIsEncodedAndCopiedWhileItsBucketLoads(t *testing.T) {
 			t.Errorf("expected a backlog while the object is written, actual %v, error %v", backlog, err)
 		}
 		f.sendEnd(false)
-		requireNoError(t, waitForLoad())
-		requireNoError(t, waitForCopy())
+		require.NoError(t, waitForLoad())
+		require.NoError(t, waitForCopy())
 		f.requireNoFiles(f.second, "bucket-cache")
 		f.requireObject(f.first)
 		f.requireObject(f.second)
@@ -182,10 +183,10 @@ func TestUnreadCopyDoesNotDelayTheEncoding(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newObjectFixture(t, objectRandomBytes)
 		f.sendEnd(false)
-		requireNoError(t, f.loadBucket())
-		requireNoError(t, f.client.FetchProducedObject(t.Context(), f.first.Address, f.id.String(), func(pages io.Reader, _ int64) error {
+		require.NoError(t, f.loadBucket())
+		require.NoError(t, f.client.FetchProducedObject(t.Context(), f.first.Address, f.id.String(), func(pages io.Reader, _ int64) error {
 			sizeBytes, err := f.client.ProduceObject(t.Context(), f.first.Address, "", f.id.String())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			copiedBytes, err := io.Copy(io.Discard, pages)
 			if copiedBytes != sizeBytes {
 				t.Errorf("expected a copy of %d bytes, actual %d", sizeBytes, copiedBytes)
@@ -209,12 +210,12 @@ func TestCopyEndsWithItsRequestOnlyInARaceOrAfterARelease(t *testing.T) {
 		abandonCopy(f.client.RaceObject)
 		f.requireNoFiles(f.second, "objects")
 		abandonCopy(f.client.ProduceObject)
-		requireNoError(t, f.client.ReleaseObject(t.Context(), f.second.Address, f.id.String()))
+		require.NoError(t, f.client.ReleaseObject(t.Context(), f.second.Address, f.id.String()))
 		time.Sleep(time.Second)
 		f.requireNoFiles(f.second, "objects")
 		abandonCopy(f.client.ProduceObject)
 		f.sendEnd(false)
-		requireNoError(t, waitForLoad())
+		require.NoError(t, waitForLoad())
 		time.Sleep(time.Second)
 		f.requireObject(f.second)
 	})
@@ -228,7 +229,7 @@ func TestSmallOrAbsentBucketGetsNoObject(t *testing.T) {
 			if _, err := f.client.ProduceObject(t.Context(), f.second.Address, f.first.Address, f.id.String()); err == nil {
 				t.Errorf("bucket %s: expected an error", step)
 			}
-			requireNoError(t, f.loadBucket())
+			require.NoError(t, f.loadBucket())
 		}
 		f.requireNoFiles(f.first, "objects")
 		f.requireNoFiles(f.second, "objects")

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -69,7 +71,7 @@ func testObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 				t.Fatalf("expected at most %d more bytes, actual %d, error %v", limitBytes, content.byteCount.Load(), err)
 			}
 		}
-		requireNoError(t, stores[0].upload(file))
+		require.NoError(t, stores[0].upload(file))
 		copyTo := func(target, from *testStore) {
 			target.requestCopies(protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{from.Member}})
 			target.waitForSegments(ledgers)
@@ -113,8 +115,8 @@ func testRetryOfAnObjectSucceedsBeforeTheStoreHasReadTheBrokenUpload(t *testing.
 		if uploadObject(brokenSource{object[:1<<20]}) == nil {
 			t.Fatal("an incomplete upload succeeded")
 		}
-		requireNoError(t, uploadObject(bytes.NewReader(object)))
-		requireNoError(t, s.upload(file))
+		require.NoError(t, uploadObject(bytes.NewReader(object)))
+		require.NoError(t, s.upload(file))
 		actual, err := readServedBucket(t, s, id.Hash)
 		if err != nil || !isDelayed.Load() || !bytes.Equal(actual, source.WriteArchive(t)[archive.GetBucketPath(id.Hash)]) {
 			t.Fatalf("expected the archive's file after a delayed write; error %v, isDelayed %v", err, isDelayed.Load())
@@ -140,9 +142,10 @@ func testDerivedBucketsAreServedByEveryStoreOrUnavailable(t *testing.T) {
 		}
 	}
 	state, err := archive.ParseState(source.Snapshots[447].State)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	merged := state.Levels[4].Curr
-	requireNoError(t, c.client.FetchBucket(t.Context(), storeclient.ListBucketRoutes(listStores(stores[0]), 0), merged, storeclient.ScopeMirrors, func(stored io.Reader) error {
+	routes := storeclient.ListBucketRoutes(listStores(stores[0]), 0)
+	require.NoError(t, c.client.FetchBucket(t.Context(), routes, merged, storeclient.ScopeMirrors, func(stored io.Reader) error {
 		return segment.DecodeFile(stored, func(content io.Reader) error {
 			return segment.CopyBlocks(io.Discard, archive.NewBucketReader(content, merged))
 		})
@@ -169,15 +172,15 @@ func testGzipObjectOfFormat2IsServedAsItIs(t *testing.T) {
 		name := archive.File{Category: archive.CategoryBucket, Bucket: id.Hash}
 		expected := source.WriteArchive(t)[name.Path()]
 		var object bytes.Buffer
-		requireNoError(t, segment.WriteObject(&object, id, func(output io.Writer) error {
+		require.NoError(t, segment.WriteObject(&object, id, func(output io.Writer) error {
 			_, err := output.Write(expected)
 			return err
 		}))
 		content := bytes.NewReader(object.Bytes())
-		requireNoError(t, s.cluster.client.UploadObject(t.Context(), s.Address, id.String(), content, content.Size(), nil))
-		requireNoError(t, s.upload(file))
+		require.NoError(t, s.cluster.client.UploadObject(t.Context(), s.Address, id.String(), content, content.Size(), nil))
+		require.NoError(t, s.upload(file))
 		served, err := s.reader.OpenArchiveFile(t.Context(), name, reader.AccessSize)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual, err := io.ReadAll(served); err != nil || !bytes.Equal(actual, expected) {
 			t.Fatalf("expected the stored file of %d bytes, actual %d bytes, error %v", len(expected), len(actual), err)
 		}

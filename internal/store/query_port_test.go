@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store"
 )
@@ -39,7 +41,7 @@ func TestRestartingStoreOpensItsQueryPortOnlyOnceItAnswers(t *testing.T) {
 			t.Fatalf("start with %d slow syncs: expected at least %v, actual %v", slowSyncCount.Load(), syncDuration, duration)
 		}
 		_, err := restarted.reader.ReadLedger(context.Background(), 2)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if delay := time.Since(listenTime); delay != 0 {
 			t.Fatalf("time from the opening of the query port to the first answer: expected 0, actual %v", delay)
 		}

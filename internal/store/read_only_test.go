@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/vfs/memfs"
 )
 
@@ -18,7 +20,7 @@ func testStoreStartsOnAReadOnlyDisk(t *testing.T) {
 	s := startStitchedStore(t, source, segmentSize.Range(0))
 	s.stop()
 	s.writeSegmentFile("segments", newOtherChain(t, 1), segmentSize.Range(0))
-	requireNoError(t, s.options.FS.MkdirAll("/store/objects"))
+	require.NoError(t, s.options.FS.MkdirAll("/store/objects"))
 	s.options.FS.(*memfs.FS).SetFault(func(operation, _ string) error {
 		if slices.Contains([]string{"write", "sync", "rename", "remove"}, operation) {
 			return syscall.EROFS
@@ -46,6 +48,6 @@ func testStoreStartsWithAnUnreadableAuxiliaryDirectory(t *testing.T) {
 		s = s.cluster.startStore(s.options)
 		s.waitForDiskProblem("/store/" + name)
 		_, err := s.reader.FindTransaction(t.Context(), findFirstTransaction(t, source, 2).Hash)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
@@ -19,7 +21,7 @@ func requireBalances(t *testing.T, s *testStore, source *segmenttest.Chain) {
 	expected, actual := map[chain.Sequence]map[string][]byte{}, map[chain.Sequence]map[string][]byte{}
 	for sequence := chain.Sequence(1); sequence <= source.GetRange().Last; sequence += 3 {
 		entries, err := ledgerview.GetFinalEntries(source.GetLedger(sequence).Meta, ledgerview.IsBalanceKey)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		selection := reader.BalanceSelection{Ledger: sequence}
 		expected[sequence], actual[sequence] = map[string][]byte{}, map[string][]byte{}
 		for ledgerKey, entry := range entries {
@@ -31,7 +33,7 @@ func requireBalances(t *testing.T, s *testStore, source *segmenttest.Chain) {
 		selections = append(selections, selection)
 	}
 	versions, err := s.reader.ReadBalances(t.Context(), selections)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, version := range versions {
 		actual[version.Ledger][string(version.Key)] = version.Entry
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -24,9 +26,9 @@ var absentHash = chain.Hash{1, 2, 3}
 func requireLedger(t testing.TB, s *testStore, source *segmenttest.Chain, sequence chain.Sequence) {
 	t.Helper()
 	actual, err := s.reader.ReadLedger(t.Context(), sequence)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	digest, err := s.reader.GetContentDigest(t.Context(), actual)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !reflect.DeepEqual(actual.Ledger, *source.GetLedger(sequence)) || digest != source.ComputeContentDigest(sequence) {
 		t.Fatalf("%s: ledger %d or its content digest differs from the source", s.Name, sequence)
 	}
@@ -34,7 +36,7 @@ func requireLedger(t testing.TB, s *testStore, source *segmenttest.Chain, sequen
 
 func getTransactions(t testing.TB, source *segmenttest.Chain, sequence chain.Sequence) []ledgerview.Transaction {
 	transactions, err := ledgerview.GetTransactions(source.GetLedger(sequence), source.NetworkID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return transactions
 }
 
@@ -42,7 +44,7 @@ func requireTransactions(t testing.TB, s *testStore, source *segmenttest.Chain, 
 	t.Helper()
 	for _, expected := range getTransactions(t, source, sequence) {
 		actual, err := s.reader.FindTransaction(t.Context(), expected.Hash)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual.Ledger != sequence || !reflect.DeepEqual(actual.Transaction, expected) {
 			t.Fatalf("%s: transaction %s of ledger %d differs from the source", s.Name, expected.Hash, sequence)
 		}
@@ -62,7 +64,7 @@ func findAccountHistory(t testing.TB, source *segmenttest.Chain) (account [32]by
 	histories := map[[32]byte][]chain.Sequence{}
 	for _, ledger := range source.Ledgers {
 		for _, transaction := range getTransactions(t, source, ledger.Sequence) {
-			requireNoError(t, ledgerview.VisitParticipants(transaction.Envelope, func(participant [32]byte) {
+			require.NoError(t, ledgerview.VisitParticipants(transaction.Envelope, func(participant [32]byte) {
 				histories[participant] = slices.Compact(append(histories[participant], ledger.Sequence))
 				if len(histories[participant]) > len(histories[account]) {
 					account = participant
@@ -83,7 +85,7 @@ func requireAllReads(t *testing.T, s *testStore, source *segmenttest.Chain) {
 	}
 	var scanned []chain.Ledger
 	for ledger, err := range s.reader.ReadLedgers(ctx, all) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		scanned = append(scanned, ledger.Ledger)
 	}
 	if !reflect.DeepEqual(scanned, source.Ledgers) {
@@ -92,7 +94,7 @@ func requireAllReads(t *testing.T, s *testStore, source *segmenttest.Chain) {
 	for path, expected := range source.WriteArchive(t) {
 		if file, isImmutable := archive.ParsePath(path); isImmutable {
 			opened, err := s.reader.OpenArchiveFile(ctx, file, reader.AccessRandom)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if actual, err := io.ReadAll(opened); err != nil || !bytes.Equal(actual, expected) {
 				t.Fatalf("%s: read %d of %d bytes, error %v", path, len(actual), len(expected), err)
 			}
@@ -102,7 +104,7 @@ func requireAllReads(t *testing.T, s *testStore, source *segmenttest.Chain) {
 	for _, order := range []index.Order{index.Ascending, index.Descending} {
 		var actual []chain.Sequence
 		for sequence, err := range s.reader.SearchLedgers(ctx, index.NewAccountKey(account), all, order, 1) {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			actual = append(actual, sequence)
 		}
 		if !slices.Equal(actual, expected) {
@@ -111,7 +113,7 @@ func requireAllReads(t *testing.T, s *testStore, source *segmenttest.Chain) {
 		slices.Reverse(expected)
 	}
 	_, err := s.reader.SearchNewest(ctx, []index.KeySet{index.NewTrustLineSet(account)}, all.Last)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = s.reader.FindTransaction(ctx, absentHash)
 	requireError(t, err, reader.ErrNotFound)
 	_, err = s.reader.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryBucket, Bucket: absentHash}, reader.AccessRandom)
@@ -148,7 +150,7 @@ func testFindLedgerByTime(t *testing.T) {
 	var closeTimes []int64
 	for _, ledger := range source.Ledgers {
 		header, err := archive.ParseHeader(ledger.Header)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		closeTimes = append(closeTimes, header.CloseTime)
 	}
 	for _, sequence := range []int{1, 2, 63, 64, 100, 127, 128, 256, 319} {
@@ -213,7 +215,7 @@ func testUnstitchedDataIsRefusedUntilItIsCommitted(t *testing.T) {
 	uncommitted := *c.record.Load()
 	uncommitted.Watermark = newWatermark(source, 127)
 	s.waitForRecord()
-	requireNoError(t, s.member.options.Save(consensus.State{Record: uncommitted}))
+	require.NoError(t, s.member.options.Save(consensus.State{Record: uncommitted}))
 	s.stop()
 	s = c.startStore(s.options)
 	c.watermark.Store(70)
@@ -232,7 +234,7 @@ func testUnstitchedDataIsRefusedUntilItIsCommitted(t *testing.T) {
 
 	c.watermark.Store(127) // the store is not told
 	_, err = s.reader.FindTransaction(ctx, hash)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireAllReads(t, s, source)
 }
 
@@ -347,13 +349,13 @@ func testArchiveFileFailsOverInTheMiddleOfARead(t *testing.T) {
 		path, expected := findLargestFile(source.WriteArchive(t))
 		file, _ := archive.ParsePath(path)
 		opened, err := stores[2].reader.OpenArchiveFile(t.Context(), file, reader.AccessRandom)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		const offset = 300_000
 		_, err = opened.Seek(offset, io.SeekStart)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		prefix := make([]byte, 1000)
 		_, err = io.ReadFull(opened, prefix)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		stores[faultyIndex].stop()
 		if rest, err := io.ReadAll(opened); err != nil || !bytes.Equal(append(prefix, rest...), expected[offset:]) {
 			t.Fatalf("read %d of %d bytes, error %v", offset+len(prefix)+len(rest), len(expected), err)

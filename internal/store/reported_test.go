@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
@@ -24,7 +26,7 @@ func testStoreLearnsTheReportedLedgerFromAPeer(t *testing.T) {
 	stores[1].member.isCutOff.Store(true)
 	uncommitted := *c.record.Load()
 	uncommitted.Watermark = newWatermark(source, 127)
-	requireNoError(t, stores[1].member.options.Save(consensus.State{Record: uncommitted}))
+	require.NoError(t, stores[1].member.options.Save(consensus.State{Record: uncommitted}))
 	c.commitWatermark(newWatermark(source, 70))
 	c.hasNoQuorum.Store(true)
 	stores[1].stop()
@@ -70,7 +72,7 @@ func TestQueryReadsAMissingDigestFromAPeer(t *testing.T) {
 		startTime := time.Now()
 		for range 20 { // The peers are asked in random order.
 			actual, err := stores[0].reader.GetContentDigest(t.Context(), &reader.Ledger{Ledger: chain.Ledger{Sequence: 200}})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if expected := chain.ComputeContentDigest(digests[2], chain.Hash{}); actual != expected {
 				t.Fatalf("content digest: expected %s, actual %s", expected, actual)
 			}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/store/reader"
 )
@@ -55,7 +57,7 @@ func TestReadsAvoidASlowStoreUntilItRecovers(t *testing.T) {
 				_, err := stores[0].reader.FindTransactionUpTo(t.Context(), absentHash, source.GetRange().Last)
 				requireError(t, err, reader.ErrNotFound)
 				_, err = stores[0].reader.ReadExcerpt(t.Context(), segmentSize.Range(count%6).Last, ledgerview.Selection{})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				longest = max(longest, time.Since(start))
 				time.Sleep(100 * time.Millisecond)
 			}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
@@ -20,7 +22,7 @@ func requireNewestChanges(t *testing.T, s *testStore, source *segmenttest.Chain)
 	t.Helper()
 	expected := map[string]chain.Sequence{}
 	for _, ledger := range source.Ledgers {
-		requireNoError(t, ledgerview.VisitChangedKeys(ledger.Meta, func(key []byte) { expected[string(key)] = ledger.Sequence }))
+		require.NoError(t, ledgerview.VisitChangedKeys(ledger.Meta, func(key []byte) { expected[string(key)] = ledger.Sequence }))
 		if ledger.Sequence%97 != 0 && ledger.Sequence != source.GetRange().Last {
 			continue
 		}
@@ -41,7 +43,7 @@ func TestShardsAnswerForAllStoresAndAreNeverNeeded(t *testing.T) {
 		stores, last := c.startStores(storeCount), source.GetRange().Last
 		for i, s := range stores {
 			content := source.WriteSegment(t, segmentSize.Range(i))
-			requireNoError(t, errors.Join(s.upload(content), stores[(i+1)%storeCount].upload(content)))
+			require.NoError(t, errors.Join(s.upload(content), stores[(i+1)%storeCount].upload(content)))
 		}
 		// waitForShards returns the number of stores whose shard is complete up to expected.
 		waitForShards := func(state protocol.NodeState, expected chain.Sequence) (count int) {

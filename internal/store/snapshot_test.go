@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -44,7 +46,7 @@ func testEveryStoreSuppliesSnapshotsOfUnstitchedSegments(t *testing.T) {
 	snapshot := source.Snapshots[127]
 	for _, asked := range [][]*testStore{stores[:1], stores[1:2], stores} {
 		for _, bucket := range snapshot.NewBuckets {
-			requireNoError(t, c.fetchBucket(bucket.Hash(), asked...))
+			require.NoError(t, c.fetchBucket(bucket.Hash(), asked...))
 		}
 		if state, err := c.client.FetchState(t.Context(), listStores(asked...), 127); err != nil || !bytes.Equal(state, snapshot.State) {
 			t.Fatalf("state: expected %s, actual %s, %v", snapshot.State, state, err)
@@ -66,7 +68,7 @@ func newBucketFile(t *testing.T, sizeBytes int) (archive.File, []byte) {
 		records = append(records, suffix[:randomBytes]...)
 	}
 	var content bytes.Buffer
-	requireNoError(t, archive.WriteBucketFile(&content, bytes.NewReader(records)))
+	require.NoError(t, archive.WriteBucketFile(&content, bytes.NewReader(records)))
 	return archive.File{Category: archive.CategoryBucket, Bucket: sha256.Sum256(records)}, content.Bytes()
 }
 
@@ -110,12 +112,12 @@ func testReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
 			return slices.ContainsFunc(view.mirrors, func(stats protocol.MirrorStats) bool { return stats.FilesVerified == 1 })
 		})
 		firstCount := requestCount.Load()
-		if requireNoError(t, c.fetchBucket(file.Bucket, s)); requestCount.Load() != firstCount {
+		if require.NoError(t, c.fetchBucket(file.Bucket, s)); requestCount.Load() != firstCount {
 			t.Fatal("a cached bucket was fetched again")
 		}
 
 		flipBit(t, s.options.FS, s.listFiles("bucket-cache")[0], int64(len(content)/2))
-		requireNoError(t, retryOnce(func() error { return c.fetchBucket(file.Bucket, s) }))
+		require.NoError(t, retryOnce(func() error { return c.fetchBucket(file.Bucket, s) }))
 		s.waitForDiskProblem("checksum of bytes")
 		requireError(t, c.fetchBucket(absentHash, s), storeclient.ErrNotFound)
 		if files := s.listFiles("bucket-cache"); len(files) != 1 || requestCount.Load() == firstCount {

@@ -5,13 +5,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // newSocketCluster is newCluster on the loopback interface, for benchmarks.
 func newSocketCluster(b *testing.B) *testCluster {
 	return startCluster(b, func(string) host {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(b, err)
+		require.NoError(b, err)
 		pausable := &pausableListener{Listener: listener}
 		return host{listener: pausable, setPaused: pausable.isPaused.Store}
 	})

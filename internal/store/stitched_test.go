@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -45,8 +47,8 @@ func startStitchedStore(t *testing.T, source *segmenttest.Chain, ranges ...chain
 func copyFiles(t *testing.T, source, target *testStore, paths ...string) {
 	for _, path := range paths {
 		content, err := vfs.ReadFile(source.options.FS, path)
-		requireNoError(t, err)
-		requireNoError(t, vfs.WriteFile(target.options.FS, path, content))
+		require.NoError(t, err)
+		require.NoError(t, vfs.WriteFile(target.options.FS, path, content))
 	}
 }
 
@@ -71,7 +73,7 @@ func testClientsReadNoUnmarkedSegment(t *testing.T) {
 	held := other.OpenSegment(t, segmentSize.Range(1))
 	query := protocol.LedgerQuery{Segment: held.Info().Receipt.GetSegmentID(), Ledger: 80}
 	summary, err := held.ReadSummary(80)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Reads: protocol.ReadRequests{Ledgers: []protocol.LedgerQuery{query}}}})
 	view := s.waitForView("it answers the leader's query", func(view *sessionView) bool { return len(view.ledgers) > 0 })
 	if expected := (protocol.LedgerHashes{Query: query, HeaderHash: other.GetLedger(80).Hash, RunningDigest: summary.RunningDigest}); view.ledgers[0] != expected {
@@ -91,7 +93,7 @@ func TestRestartKeepsOnlyTheStitchedContent(t *testing.T) {
 			if hasMarks {
 				copyFiles(t, foreign, s, filepath.Join(s.options.Directory, "digests"))
 			} else {
-				requireNoError(t, s.options.FS.Remove(filepath.Join(s.options.Directory, "stitched")))
+				require.NoError(t, s.options.FS.Remove(filepath.Join(s.options.Directory, "stitched")))
 			}
 			s = s.cluster.startStore(s.options)
 			s.waitForDiskProblem("4 segment files of another node or chain")
@@ -144,9 +146,9 @@ func TestOnlyTheOwnLogProvesTheOriginOfASegment(t *testing.T) {
 			case "foreign log":
 				copyFiles(t, other, s, "/store/received")
 			case "deleted log":
-				requireNoError(t, s.options.FS.Remove("/store/received"))
+				require.NoError(t, s.options.FS.Remove("/store/received"))
 			case "deleted record": // The stitched segment is then above the stored watermark.
-				requireNoError(t, s.options.FS.Remove("/store/record"))
+				require.NoError(t, s.options.FS.Remove("/store/record"))
 			}
 			if actual := s.cluster.startStore(s.options).getView().unknownOrigins; !slices.Equal(actual, expected) {
 				t.Fatalf("segments of unknown origin: expected %v, actual %v", expected, actual)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -51,7 +52,7 @@ func testConcurrentDuplicateUploadsGiveOneSegment(t *testing.T) {
 		t.Fatalf("expected one file, actual %q", files)
 	}
 	families, err := registry.Gather()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, family := range families {
 		if family.GetName() == "ledgersync_store_segments" && family.GetMetric()[0].GetGauge().GetValue() == 1 {
 			return
@@ -223,7 +224,7 @@ func testUploadToleratesASlowStoreButNotAPausedOne(t *testing.T) {
 	s := newCluster(t).startStore(options)
 	content := newChain(t, 1).WriteSegment(t, segmentSize.Range(0))
 	fileSystem.delay.Store(int64(storeclient.DefaultStallTimeout + time.Second))
-	requireNoError(t, s.upload(content))
+	require.NoError(t, s.upload(content))
 	s.host.setPaused(true)
 	s.cluster.client.StallTimeout = 100 * time.Millisecond
 	requireError(t, s.upload(content), storeclient.ErrStalled)

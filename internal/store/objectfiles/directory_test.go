@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -23,7 +25,7 @@ func openWithSpareBytes(t *testing.T, spareBytes int64) *Directory {
 		FS: fileSystem, Directory: "/store", GetIndexBytes: func() int64 { return 0 }, ReportFailure: func(error) {},
 	})
 	d, err := Open(Options{FS: fileSystem, Directory: "/store", Disk: disk, IsQuarantined: func(chain.Sequence) bool { return false }})
-	segmenttest.RequireNoError(t, errors.Join(err, fileSystem.MkdirAll("/store")))
+	require.NoError(t, errors.Join(err, fileSystem.MkdirAll("/store")))
 	fileSystem.SetCapacity(localdisk.ReservedBytes + spareBytes)
 	return d
 }
@@ -37,14 +39,14 @@ func TestProofRefusesAnObjectOfAnotherHash(t *testing.T) {
 	d := openWithSpareBytes(t, 1<<30)
 	for id, object := range objects {
 		var forged bytes.Buffer
-		segmenttest.RequireNoError(t, segment.WriteObject(&forged, id, func(file io.Writer) error {
+		require.NoError(t, segment.WriteObject(&forged, id, func(file io.Writer) error {
 			return segment.EncodeFile(file, bytes.NewReader([]byte("\x80\x00\x00\x04abcd")))
 		}))
 		err := d.putObject(objectFile{id, int64(forged.Len())}, 0, &forged, true)
 		if !errors.Is(err, storeclient.ErrInvalidSegment) || d.HoldsObject(id) {
 			t.Fatalf("an object of another hash: expected ErrInvalidSegment, actual %v", err)
 		}
-		segmenttest.RequireNoError(t, d.putObject(objectFile{id, int64(len(object))}, 0, bytes.NewReader(object), true))
+		require.NoError(t, d.putObject(objectFile{id, int64(len(object))}, 0, bytes.NewReader(object), true))
 		if !d.HoldsObject(id) {
 			t.Fatal("expected the object with its hash to be held")
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -50,15 +52,15 @@ func TestPageOfAnotherSegmentIsNeverServed(t *testing.T) {
 			for offset := 0; offset+pageBytes < min(len(file), len(otherFile)); offset += pageBytes {
 				fileSystem, page := memfs.New(), otherFile[offset:][:pageBytes]
 				s := openTestStore(t, fileSystem, testChainIdentity)
-				requireNoError(t, s.Put(bytes.NewReader(file), 0))
+				require.NoError(t, s.Put(bytes.NewReader(file), 0))
 				stored, err := fileSystem.OpenReadWrite(s.files.getPath(s.table.findExact(ledgers)))
-				requireNoError(t, err)
+				require.NoError(t, err)
 				_, err = stored.WriteAt(page, int64(offset))
-				requireNoError(t, errors.Join(err, stored.Close()))
+				require.NoError(t, errors.Join(err, stored.Close()))
 				if editChecksumFile != nil {
-					requireNoError(t, s.Close())
+					require.NoError(t, s.Close())
 					for _, path := range listChecksumPaths(fileSystem) {
-						requireNoError(t, editChecksumFile(fileSystem, path))
+						require.NoError(t, editChecksumFile(fileSystem, path))
 					}
 					s = openTestStore(t, fileSystem, testChainIdentity)
 				}
@@ -74,7 +76,7 @@ func TestPageOfAnotherSegmentIsNeverServed(t *testing.T) {
 				if err := s.WriteSegment(ledgers, io.Discard, func(int64) {}); (err == nil) != bytes.HasPrefix(file[offset:], page) {
 					t.Errorf("page at offset %d: expected that a copy fails exactly if the page differs, actual error %v", offset, err)
 				}
-				requireNoError(t, s.Close())
+				require.NoError(t, s.Close())
 			}
 		})
 	}
@@ -83,10 +85,10 @@ func TestPageOfAnotherSegmentIsNeverServed(t *testing.T) {
 func TestChecksumFileSavesTheProofAndIsRemovedWithItsSegment(t *testing.T) {
 	source, fileSystem := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 6}), memfs.New()
 	s := openTestStore(t, fileSystem, testChainIdentity)
-	requireNoError(t, errors.Join(s.Put(bytes.NewReader(source.WriteSegment(t, source.GetRange())), 0), s.Close()))
+	require.NoError(t, errors.Join(s.Put(bytes.NewReader(source.WriteSegment(t, source.GetRange())), 0), s.Close()))
 	s = openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
-	if requireNoError(t, s.VerifySegment(t.Context(), source.GetRange())); s.checksums.unsaved.sizeBytes > 0 {
+	if require.NoError(t, s.VerifySegment(t.Context(), source.GetRange())); s.checksums.unsaved.sizeBytes > 0 {
 		t.Error("the checksums were proven again")
 	}
 	for _, expected := range []int{1, 0} {
@@ -102,14 +104,14 @@ func TestChecksumFileOfAReplacedFileIsIgnored(t *testing.T) {
 	source, fileSystem := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}), memfs.New()
 	ledgers := source.GetRange()
 	s := openTestStore(t, fileSystem, testChainIdentity)
-	requireNoError(t, s.Put(bytes.NewReader(source.WriteClonedSegment(t, ledgers, "https://a.example")), 0))
+	require.NoError(t, s.Put(bytes.NewReader(source.WriteClonedSegment(t, ledgers, "https://a.example")), 0))
 	path := s.files.getPath(s.table.findExact(ledgers))
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	// This is the state after a kill between the rename of a rewritten file and FlushChecksums.
-	requireNoError(t, vfs.WriteFile(fileSystem, path, source.WriteClonedSegment(t, ledgers, "https://b.example")))
+	require.NoError(t, vfs.WriteFile(fileSystem, path, source.WriteClonedSegment(t, ledgers, "https://b.example")))
 	s = openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
-	requireNoError(t, s.VerifySegment(t.Context(), ledgers))
+	require.NoError(t, s.VerifySegment(t.Context(), ledgers))
 }
 
 // BenchmarkPageChecksums measures the operations that record, load or compare them.
@@ -118,23 +120,23 @@ func BenchmarkPageChecksums(b *testing.B) {
 	ledgers := source.GetRange()
 	file := source.WriteSegment(b, ledgers)
 	s, err := Open(Options{FS: vfs.OS{}, Directory: b.TempDir(), Identity: testChainIdentity, ReportProblem: func(protocol.Problem) {}})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer s.Close()
 	b.Run("put", func(b *testing.B) {
 		for b.SetBytes(int64(len(file))); b.Loop(); {
 			s.Delete(ledgers)
-			requireNoError(b, s.Put(bytes.NewReader(file), 0))
+			require.NoError(b, s.Put(bytes.NewReader(file), 0))
 			s.FlushChecksums()
 		}
 	})
-	requireNoError(b, s.Put(bytes.NewReader(file), 0))
+	require.NoError(b, s.Put(bytes.NewReader(file), 0))
 	s.FlushChecksums()
 	held := s.table.findExact(ledgers)
 	runReads := func(name string, prepare func()) {
 		b.Run(name, func(b *testing.B) {
 			for sequence := chain.Sequence(1); b.Loop(); sequence = sequence%ledgers.Last + 1 {
 				prepare()
-				requireNoError(b, s.Read(sequence, func(reader *segment.Reader) error {
+				require.NoError(b, s.Read(sequence, func(reader *segment.Reader) error {
 					_, err := reader.ReadLedger(sequence)
 					return err
 				}))

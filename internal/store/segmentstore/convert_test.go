@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -36,10 +38,10 @@ func runOnEarlierFormats(t *testing.T, test func(t *testing.T, fixture string)) 
 // loadStoredNode returns the store directory of a node that a release wrote.
 func loadStoredNode(t *testing.T, fixture string) (*memfs.FS, protocol.Identity) {
 	node, err := zip.OpenReader(filepath.Join(testutil.GetModuleDirectory(), "cmd/ledgersync/testdata", fixture))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer node.Close()
 	fileSystem := memfs.New()
-	requireNoError(t, fs.WalkDir(node, path.Base(testDirectory), func(name string, file fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(node, path.Base(testDirectory), func(name string, file fs.DirEntry, err error) error {
 		if err != nil || file.IsDir() {
 			return errors.Join(err, fileSystem.MkdirAll("/"+name))
 		}
@@ -48,13 +50,13 @@ func loadStoredNode(t *testing.T, fixture string) (*memfs.FS, protocol.Identity)
 	}))
 	var identity protocol.Identity
 	content, err := vfs.ReadFile(fileSystem, path.Join(testDirectory, "identity.json"))
-	requireNoError(t, errors.Join(err, json.Unmarshal(content, &identity)))
+	require.NoError(t, errors.Join(err, json.Unmarshal(content, &identity)))
 	return fileSystem, identity
 }
 
 func openTestStore(t *testing.T, fileSystem vfs.FS, identity protocol.Identity) *Store {
 	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: identity, ReportProblem: func(protocol.Problem) {}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return s
 }
 
@@ -62,13 +64,13 @@ func openTestStore(t *testing.T, fileSystem vfs.FS, identity protocol.Identity) 
 func checkStore(t *testing.T, s *Store) (receipts []*chain.Receipt, oldCount int) {
 	t.Helper()
 	checks, err := s.CheckSegments(t.Context(), chain.Range{First: 1, Last: 1 << 20})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, check := range checks {
 		if check.Receipt == nil {
 			t.Fatal(check.Damage)
 		}
 		receipts = append(receipts, check.Receipt)
-		requireNoError(t, s.Read(check.Range.First, func(reader *segment.Reader) error {
+		require.NoError(t, s.Read(check.Range.First, func(reader *segment.Reader) error {
 			oldCount += min(segment.FormatVersion-reader.Info().FormatVersion, 1)
 			return nil
 		}))
@@ -85,7 +87,7 @@ func testConversionSurvivesAPowerLossAtEveryWrite(t *testing.T, fixture string) 
 	s := openTestStore(t, original, identity)
 	expected, oldCount := checkStore(t, s)
 	_, oldBytes := s.GetUsage()
-	if requireNoError(t, s.Close()); oldCount != 3 {
+	if require.NoError(t, s.Close()); oldCount != 3 {
 		t.Fatalf("expected 3 segments of an earlier format version, actual %d", oldCount)
 	}
 	for writeCount, hasLostPower := 0, true; hasLostPower; writeCount++ {
@@ -93,7 +95,7 @@ func testConversionSurvivesAPowerLossAtEveryWrite(t *testing.T, fixture string) 
 		s := openTestStore(t, fileSystem, identity)
 		fileSystem.CutPowerAfter(writeCount)
 		NewConverter(s).ConvertSegments(t.Context())
-		requireNoError(t, s.Close())
+		require.NoError(t, s.Close())
 		hasLostPower = fileSystem.HasLostPower()
 
 		fileSystem = fileSystem.Reboot(rand.New(rand.NewPCG(uint64(writeCount), 0)))
@@ -103,7 +105,7 @@ func testConversionSurvivesAPowerLossAtEveryWrite(t *testing.T, fixture string) 
 		after, oldCount := checkStore(t, s)
 		names, err := fileSystem.List(s.files.directory)
 		_, storedBytes := s.GetUsage()
-		if requireNoError(t, errors.Join(err, s.Close())); !slices.EqualFunc(before, expected, (*chain.Receipt).Equal) ||
+		if require.NoError(t, errors.Join(err, s.Close())); !slices.EqualFunc(before, expected, (*chain.Receipt).Equal) ||
 			!slices.EqualFunc(after, expected, (*chain.Receipt).Equal) || oldCount != 0 || len(names) != len(expected) || storedBytes >= oldBytes {
 			t.Fatalf("power loss after %d writes: %d and %d receipts, %d unconverted, files %v, %d of %d bytes", writeCount, len(before), len(after), oldCount, names, storedBytes, oldBytes)
 		}
@@ -119,7 +121,7 @@ func testConversionNeedsSpaceForOneSegment(t *testing.T, fixture string) {
 	s := openTestStore(t, fileSystem, identity)
 	defer s.Close()
 	freeBytes, err := fileSystem.GetFreeBytes(testDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	usedBytes := 1<<40 - int64(freeBytes)
 	fileSystem.SetCapacity(usedBytes + localdisk.ReservedBytes)
 	converter := NewConverter(s)
@@ -153,7 +155,7 @@ func TestConversionSurvivesAFullDiskFromEveryOperationOn(t *testing.T) {
 		NewConverter(s).ConvertSegments(t.Context())
 		after, oldCount := checkStore(t, s)
 		names, err := fileSystem.List(s.files.directory)
-		if requireNoError(t, errors.Join(err, s.Close())); !slices.EqualFunc(during, expected, (*chain.Receipt).Equal) ||
+		if require.NoError(t, errors.Join(err, s.Close())); !slices.EqualFunc(during, expected, (*chain.Receipt).Equal) ||
 			!slices.EqualFunc(after, expected, (*chain.Receipt).Equal) || oldCount != 0 || len(names) != len(expected) {
 			t.Fatalf("full after %d operations: %d and %d receipts, %d unconverted, files %v", failedIndex, len(during), len(after), oldCount, names)
 		} else if failedIndex == 0 && !hasFailed {
@@ -177,8 +179,8 @@ func TestReplicasOfMixedFormatsRepairEachOther(t *testing.T) {
 		stores[target].Delete(lost)
 		for _, ledgers := range []chain.Range{expected[2].Range, lost} {
 			var file bytes.Buffer
-			requireNoError(t, stores[1-target].WriteSegment(ledgers, &file, func(int64) {}))
-			requireNoError(t, stores[target].Put(&file, 0))
+			require.NoError(t, stores[1-target].WriteSegment(ledgers, &file, func(int64) {}))
+			require.NoError(t, stores[target].Put(&file, 0))
 		}
 		actual, oldCount := checkStore(t, stores[target])
 		if !slices.EqualFunc(actual, expected, (*chain.Receipt).Equal) || oldCount != expectedOldCount {
@@ -196,8 +198,8 @@ func TestObjectIsRemovedWithoutItsSegment(t *testing.T) {
 	fileSystem, identity := memfs.New(), protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}
 	s := openTestStore(t, fileSystem, identity)
 	for id, object := range objects {
-		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
-		requireNoError(t, errors.Join(s.Put(bytes.NewReader(file), 0), s.Close()))
+		require.NoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		require.NoError(t, errors.Join(s.Put(bytes.NewReader(file), 0), s.Close()))
 
 		s = openTestStore(t, fileSystem.Reboot(nil), identity)
 		s.orphanTimeout = -1
@@ -212,19 +214,19 @@ func TestObjectIsRemovedWithoutItsSegment(t *testing.T) {
 			s.Delete(source.GetRange())
 		}
 	}
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 }
 
 func TestConversionRemovesTheKeyOfACloneSource(t *testing.T) {
 	source, fileSystem := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}), memfs.New()
 	ledgers := source.GetRange()
 	s := openTestStore(t, fileSystem, testChainIdentity)
-	requireNoError(t, errors.Join(s.Put(bytes.NewReader(source.WriteClonedSegment(t, ledgers, segmenttest.SourceURLWithKey)), 0), s.Close()))
+	require.NoError(t, errors.Join(s.Put(bytes.NewReader(source.WriteClonedSegment(t, ledgers, segmenttest.SourceURLWithKey)), 0), s.Close()))
 	s = openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
 	NewConverter(s).ConvertSegments(t.Context())
 	names, err := fileSystem.List(s.files.directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, err := vfs.ReadFile(fileSystem, s.files.getPath(s.table.findExact(ledgers)))
 	if err != nil || len(names) != 1 || !bytes.Equal(actual, source.WriteClonedSegment(t, ledgers, segmenttest.RedactedSourceURL)) {
 		t.Fatalf("expected one file with a redacted source, actual files %v, error %v", names, err)

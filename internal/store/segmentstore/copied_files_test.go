@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
@@ -26,17 +28,17 @@ func TestFilesCopiedBeforeOpenSurviveAPowerLoss(t *testing.T) {
 			FS: fileSystem, Directory: testDirectory, ReportProblem: func(protocol.Problem) {},
 			Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64},
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { s.Close() })
 		return s
 	}
 	writeWithoutSync := func(fileSystem vfs.FS, path string, data []byte) {
-		requireNoError(t, fileSystem.MkdirAll(filepath.Dir(path)))
+		require.NoError(t, fileSystem.MkdirAll(filepath.Dir(path)))
 		file, err := fileSystem.Create(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer file.Close()
 		_, err = file.Write(data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	originalDisk, copyDisk := memfs.New(), memfs.New()
 	for id, object := range objects {
@@ -45,7 +47,7 @@ func TestFilesCopiedBeforeOpenSurviveAPowerLoss(t *testing.T) {
 		writeWithoutSync(copyDisk, path, object)
 	}
 	original := openStore(originalDisk)
-	requireNoError(t, original.Put(bytes.NewReader(content), 0))
+	require.NoError(t, original.Put(bytes.NewReader(content), 0))
 	writeWithoutSync(copyDisk, original.files.getPath(original.table.findExact(source.GetRange())), content)
 	openStore(copyDisk)
 
@@ -93,12 +95,12 @@ func TestKnownSegmentThatWasJustWrittenIsSyncedAtOpen(t *testing.T) {
 		Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64},
 	}
 	s, err := Open(options)
-	requireNoError(t, err)
-	requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, source.GetRange())), 0))
+	require.NoError(t, err)
+	require.NoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, source.GetRange())), 0))
 	s.Close()
 	syncCount.Store(0)
 	s, err = Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer s.Close()
 	if actual := syncCount.Load(); actual != 1 || s.hasUnknownOrigin(s.table.findExact(source.GetRange())) {
 		t.Errorf("expected one sync of a segment of known origin, actual %d", actual)
@@ -128,9 +130,9 @@ func TestSegmentsAreSyncedConcurrentlyAtOpen(t *testing.T) {
 		FS: vfs.OS{}, Directory: t.TempDir(), ReportProblem: func(protocol.Problem) {},
 		Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range chain.Sequence(segmentCount) {
-		requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, (64*index+63).CheckpointRange())), 0))
+		require.NoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, (64*index+63).CheckpointRange())), 0))
 	}
 	s.Close()
 	s.options.FS = slowSyncFS{syncCountingFS{syncCount: &syncCount}}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -22,7 +24,7 @@ func TestDeletionOfAMissingFileBlamesTheDisk(t *testing.T) {
 	fileSystem, identity := loadStoredNode(t, "node-format-1.zip")
 	problems := make(chan protocol.Problem, 16)
 	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: identity, ReportProblem: func(problem protocol.Problem) { problems <- problem }})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer s.Close()
 	entries := s.table.listEntries()
 	s.received.add(entries[0].id, entries[1].id)
@@ -30,7 +32,7 @@ func TestDeletionOfAMissingFileBlamesTheDisk(t *testing.T) {
 		t.Fatalf("expected no problem for an existing file, actual %+v", <-problems)
 	}
 	path := s.files.getPath(entries[1])
-	requireNoError(t, fileSystem.Remove(path))
+	require.NoError(t, fileSystem.Remove(path))
 	if s.Delete(entries[1].id.Range); len(problems) != 1 {
 		t.Fatalf("problems: expected 1, actual %d", len(problems))
 	}
@@ -44,19 +46,19 @@ func TestQuarantinedSegmentOutlastsTheAbsenceOfItsObject(t *testing.T) {
 	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
 	fileSystem := memfs.New()
 	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer s.Close()
 	for id, object := range objects {
-		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
-		requireNoError(t, s.Put(bytes.NewReader(file), 0))
+		require.NoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		require.NoError(t, s.Put(bytes.NewReader(file), 0))
 		path := s.Objects.GetObjectPath(id, int64(len(object)))
-		requireNoError(t, fileSystem.Rename(path, path+".moved"))
+		require.NoError(t, fileSystem.Rename(path, path+".moved"))
 		s.ScrubSegments(t.Context(), io.Discard)
 		isReplaced := func(chain.Range) bool { return false }
 		if s.RecheckSuspects(t.Context(), isReplaced); s.Holds(source.GetRange()) {
 			t.Fatal("expected the segment in quarantine")
 		}
-		requireNoError(t, fileSystem.Rename(path+".moved", path))
+		require.NoError(t, fileSystem.Rename(path+".moved", path))
 		testutil.WaitUntil(t, "the return of the segment", func() bool {
 			s.RecheckSuspects(t.Context(), isReplaced)
 			return s.Holds(source.GetRange())
@@ -79,13 +81,13 @@ func TestOfTwoFilesOfARangeTheIntactOneSurvives(t *testing.T) {
 	file, fileSystem := source.WriteSegment(t, source.GetRange()), sortedFS{memfs.New()}
 	options := Options{FS: fileSystem, Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}}
 	s, err := Open(options)
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(s.Put(bytes.NewReader(file), 0), s.Close()))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(s.Put(bytes.NewReader(file), 0), s.Close()))
 	damaged, err := fileSystem.Create(s.files.getPath(&entry{id: s.table.listEntries()[0].id, sizeBytes: 1}))
-	requireNoError(t, err)
-	requireNoError(t, damaged.Close())
+	require.NoError(t, err)
+	require.NoError(t, damaged.Close())
 	s, err = Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer s.Close()
 	testutil.WaitUntil(t, "the intact file", func() bool {
 		s.RecheckSuspects(t.Context(), func(chain.Range) bool { return false })
@@ -98,21 +100,21 @@ func TestObjectThatAppearsAfterOpenIsKeptAndUsed(t *testing.T) {
 	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
 	fileSystem := memfs.New()
 	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer s.Close()
 	s.orphanTimeout = 0
-	requireNoError(t, fileSystem.MkdirAll(filepath.Join(testDirectory, "objects")))
+	require.NoError(t, fileSystem.MkdirAll(filepath.Join(testDirectory, "objects")))
 	for id, object := range objects {
 		output, err := fileSystem.Create(s.Objects.GetObjectPath(id, int64(len(object))))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for part := range slices.Chunk(object, len(object)/2+1) { // as in a slow restore
 			_, err = output.Write(part)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for range 3 {
 				s.ReconcileDirectory(t.Context(), func() chain.Sequence { return 0 })
 			}
 		}
-		requireNoError(t, output.Close())
+		require.NoError(t, output.Close())
 	}
 	if err := s.Put(bytes.NewReader(file), 0); err != nil || len(objects) == 0 {
 		t.Fatalf("expected the segment of the %d objects to be accepted, actual %v", len(objects), err)
@@ -123,13 +125,13 @@ func TestQuarantinedSegmentOutlastsAnUnmarkedOneOfOtherContent(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 1})
 	other := segmenttest.NewChain(t, segmenttest.Parameters{Seed: 2, LedgerCount: 63, MaxTransactions: 1})
 	s, err := Open(Options{FS: memfs.New(), Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer s.Close()
 	ledgers, isReplaced := source.GetRange(), func(chain.Range) bool { return false }
-	requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
+	require.NoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
 	s.MarkStitched(s.ListUnmarked())
 	_ = s.quarantine(s.table.findExact(ledgers), io.ErrUnexpectedEOF) // The result describes the damage.
-	requireNoError(t, s.Put(bytes.NewReader(other.WriteSegment(t, ledgers)), 0))
+	require.NoError(t, s.Put(bytes.NewReader(other.WriteSegment(t, ledgers)), 0))
 	if s.RecheckSuspects(t.Context(), isReplaced); !s.suspects.isQuarantined(1) {
 		t.Fatal("the only copy of the stitched content is deleted")
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -44,7 +46,7 @@ func TestEveryPersistentReadErrorQuarantinesTheSegment(t *testing.T) {
 		if s.RecheckSuspects(t.Context(), isNeverReplaced); s.Holds(held.id.Range) == isExpected {
 			t.Errorf("%v: quarantined: expected %t, actual %t", cause, isExpected, !isExpected)
 		}
-		requireNoError(t, s.Close())
+		require.NoError(t, s.Close())
 	}
 }
 
@@ -56,7 +58,7 @@ func TestInventoryOmitsAnUnreadableSegmentUntilItIsReadable(t *testing.T) {
 	failOpens(fileSystem, entries[0].getName(), syscall.EBADMSG)
 	subscription := s.Subscribe(func() {})
 	for batch, err := range subscription.ReadInventory(1) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		listedCount += len(batch.Changes)
 	}
 	s.RecheckSuspects(t.Context(), isNeverReplaced)
@@ -76,10 +78,10 @@ func TestWriteFailureLastsUntilAProbeSucceeds(t *testing.T) {
 	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: identity, ReportProblem: func(problem protocol.Problem) {
 		lastMessage.Store(&problem.Message)
 	}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer s.Close()
 	content, err := vfs.ReadFile(fileSystem, s.files.getPath(s.table.listEntries()[0]))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	failOpens(fileSystem, vfs.TemporarySuffix, syscall.EROFS)
 	err = s.Put(bytes.NewReader(content), 0)
 	if s.ProbeWrites(); !s.Disk.HasWriteFailure() {

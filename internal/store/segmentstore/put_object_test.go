@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -20,7 +22,7 @@ func TestUnprovenTransferReplacesOnlyADamagedObject(t *testing.T) {
 	s := openTestStore(t, fileSystem, protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64})
 	for id, object := range objects {
 		var other bytes.Buffer
-		requireNoError(t, segment.WriteObject(&other, id, func(file io.Writer) error {
+		require.NoError(t, segment.WriteObject(&other, id, func(file io.Writer) error {
 			return segment.EncodeFile(file, bytes.NewReader([]byte("\x80\x00\x00\x04abcd")))
 		}))
 		requireObject := func(event string) {
@@ -34,28 +36,28 @@ func TestUnprovenTransferReplacesOnlyADamagedObject(t *testing.T) {
 		delayedResult := make(chan error, 1)
 		go func() { delayedResult <- s.Objects.PutTrustedObject(id, 0, int64(other.Len()), delayedInput) }()
 		_, err := delayedOutput.Write(other.Bytes()[:1])
-		requireNoError(t, err)
+		require.NoError(t, err)
 
-		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
-		requireNoError(t, s.Put(bytes.NewReader(file), 0))
-		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(other.Len()), bytes.NewReader(other.Bytes())))
+		require.NoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		require.NoError(t, s.Put(bytes.NewReader(file), 0))
+		require.NoError(t, s.Objects.PutTrustedObject(id, 0, int64(other.Len()), bytes.NewReader(other.Bytes())))
 		requireObject("an upload")
-		requireNoError(t, s.Objects.ReceiveObject(id, 0, bytes.NewReader(other.Bytes())))
+		require.NoError(t, s.Objects.ReceiveObject(id, 0, bytes.NewReader(other.Bytes())))
 		requireObject("a copy from a peer")
 		_, err = delayedOutput.Write(other.Bytes()[1:])
-		requireNoError(t, err)
-		requireNoError(t, <-delayedResult)
+		require.NoError(t, err)
+		require.NoError(t, <-delayedResult)
 		requireObject("a delayed upload")
 		if names, _ := fileSystem.List(filepath.Join(testDirectory, "objects")); len(names) != 1 {
 			t.Errorf("expected only the file of the object, actual %v", names)
 		}
 
 		stored, err := fileSystem.OpenReadWrite(s.Objects.GetObjectPath(id, int64(len(object))))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = stored.WriteAt([]byte{^object[1000]}, 1000)
-		requireNoError(t, err)
-		requireNoError(t, stored.Close())
-		requireNoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		require.NoError(t, err)
+		require.NoError(t, stored.Close())
+		require.NoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
 		requireObject("a repair")
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -20,9 +22,9 @@ func TestUploadsLeaveSpaceForTheNextIndexMerge(t *testing.T) {
 	var runBytes int
 	for sequence := chain.Sequence(1); sequence <= 20; sequence++ {
 		ledgers := chain.Range{First: sequence, Last: sequence}
-		requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
+		require.NoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
 		run, err := source.OpenSegment(t, ledgers).BuildIndexRun()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		runBytes += len(run)
 	}
 	last := source.WriteSegment(t, chain.Range{First: 21, Last: 21})

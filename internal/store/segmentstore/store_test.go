@@ -16,8 +16,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-var requireNoError = require.NoError
-
 func TestOpenFilesAreBoundedAndAReadOutlivesADeletion(t *testing.T) {
 	source, fileSystem := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 6}), memfs.New()
 	s, err := Open(Options{
@@ -25,12 +23,12 @@ func TestOpenFilesAreBoundedAndAReadOutlivesADeletion(t *testing.T) {
 		Identity:      protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64},
 		ReportProblem: func(problem protocol.Problem) { t.Error(problem.Message) },
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer s.Close()
 	for sequence := chain.Sequence(1); sequence <= 6; sequence++ {
 		ledgers := chain.Range{First: sequence, Last: sequence}
-		requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
-		requireNoError(t, s.Read(sequence, func(reader *segment.Reader) error {
+		require.NoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
+		require.NoError(t, s.Read(sequence, func(reader *segment.Reader) error {
 			if sequence == 1 {
 				s.Delete(ledgers)
 			}
