@@ -26,7 +26,8 @@ import (
 	"ledgersync/internal/testutil"
 )
 
-// queryLoad sends requests without retries from several clients, of which half open a connection for each. Any failure fails the test.
+// queryLoad sends requests without retries from several clients, of which half open a connection for each. Any failure fails the test,
+// except status 503, which a stall of the machine causes too. TestRotationFailsNoQuery of package simulator forbids it, in virtual time.
 type queryLoad struct {
 	t *testing.T
 	// mutex is shared by the requests in progress, so that setTargets waits for them as a load balancer does.
@@ -35,9 +36,8 @@ type queryLoad struct {
 	token        string
 	successCount atomic.Int64
 	stop         func()
-	// allowsUnavailable makes status 503 count in unavailableCount instead.
-	allowsUnavailable bool
-	unavailableCount  atomic.Int64
+	// unavailableCount is the number of replies with status 503, which successCount lacks.
+	unavailableCount atomic.Int64
 }
 
 // startQueryLoad reads ledgers up to lastLedger and the watermark, which needs a quorum.
@@ -56,7 +56,6 @@ func startQueryLoad(t *testing.T, tlsConfig *tls.Config, lastLedger int, token s
 					t.Errorf("request %d under load: %v", load.successCount.Load(), err)
 					return
 				}
-				load.successCount.Add(1)
 				time.Sleep(2 * time.Millisecond)
 			}
 		})
@@ -80,9 +79,12 @@ func (l *queryLoad) sendRequest(client *http.Client, index int, path string) err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if response.StatusCode == http.StatusServiceUnavailable && l.allowsUnavailable {
+	switch response.StatusCode {
+	case http.StatusOK:
+		l.successCount.Add(1)
+	case http.StatusServiceUnavailable:
 		l.unavailableCount.Add(1)
-	} else if response.StatusCode != http.StatusOK {
+	default:
 		return fmt.Errorf("%s: status %d, %s", request.URL, response.StatusCode, body)
 	}
 	return err
@@ -92,12 +94,6 @@ func (l *queryLoad) setTargets(token string, urls ...string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.token, l.urls = token, urls
-}
-
-func (l *queryLoad) allowUnavailable(isAllowed bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.allowsUnavailable = isAllowed
 }
 
 // waitForRequests returns once the present state has been under load.

@@ -22,6 +22,7 @@ import (
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/wire/transport"
 )
 
 const (
@@ -37,6 +38,8 @@ type host struct {
 	name    string // in the network
 	process *runner.Process
 	faults  diskFaults
+	// credentials is what its next start reads.
+	credentials *transport.Credentials
 
 	mutex  sync.Mutex
 	random *rand.Rand

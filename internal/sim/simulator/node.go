@@ -67,7 +67,7 @@ func (n *node) addHosts(role string, count int) error {
 	for index := range count {
 		name := fmt.Sprint(role, "-", index)
 		h := &host{
-			node: n, name: name + "." + n.nodeID, disk: memfs.New(),
+			node: n, name: name + "." + n.nodeID, disk: memfs.New(), credentials: n.credentials,
 			random:  rand.New(rand.NewPCG(n.seed, uint64(len(n.hosts)))),
 			process: &runner.Process{Name: name, Role: role, Zone: n.spec.GetZone(index), Directory: filepath.Join(n.spec.Directory, name)},
 		}

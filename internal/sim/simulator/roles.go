@@ -16,6 +16,7 @@ import (
 	"ledgersync/internal/migration"
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/query"
+	"ledgersync/internal/query/access"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store"
@@ -33,7 +34,7 @@ const (
 
 // runRole does what the role's command does after it has parsed its flags.
 func (i *incarnation) runRole(ctx context.Context) error {
-	credentials := i.node.credentials.WithDialer(i.sockets.Dial)
+	credentials := i.credentials.WithDialer(i.sockets.Dial)
 	switch i.process.Role {
 	case cluster.RoleCoordinator:
 		return i.runCoordinator(ctx, credentials)
@@ -91,6 +92,13 @@ func (i *incarnation) runCoordinator(ctx context.Context, credentials *transport
 }
 
 func (i *incarnation) runStore(ctx context.Context, credentials *transport.Credentials) error {
+	protection, err := i.node.spec.Query.LoadAccess()
+	if err != nil {
+		return err
+	}
+	if protection.GetTokens != nil {
+		go protection.WatchFiles(ctx, nil, i.registry)
+	}
 	listener, err := i.listenInternally(ctx)
 	if err != nil {
 		return err
@@ -101,8 +109,9 @@ func (i *incarnation) runStore(ctx context.Context, credentials *transport.Crede
 		BucketCacheBytes: bucketCacheBytes, RequestMemoryBytes: queryMemoryBytes,
 		ListenForQueries: func() (net.Listener, error) { return i.sockets.Listen(queryPort) },
 		ServeQueries: func(ctx context.Context, queryListener net.Listener, source *reader.Reader, cloneHandler http.Handler) error {
-			options := query.Options{CloneHandler: cloneHandler, MemoryBytes: queryMemoryBytes}
-			return endpoint.Serve(ctx, queryListener, nil, query.InstrumentHandler(query.NewHandler(source, options), i.registry))
+			options := query.Options{Guard: access.Guard{GetTokens: protection.GetTokens}, CloneHandler: cloneHandler, MemoryBytes: queryMemoryBytes}
+			handler := query.InstrumentHandler(query.NewHandler(source, options), i.registry)
+			return endpoint.Serve(ctx, queryListener, protection.GetCertificate, handler)
 		},
 	})
 }
