@@ -109,6 +109,8 @@ type Handler struct {
 	backend Backend
 	options Options
 	mux     router
+	// rpcMethods is a field because one of the methods lists them, which the variable's initializer may not do.
+	rpcMethods map[string]rpcMethod
 	// pageDuration is the time after which a scan ends its page.
 	pageDuration time.Duration
 
@@ -136,7 +138,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	options.MinConcurrentRequests = cmp.Or(options.MinConcurrentRequests, getDefaultMinConcurrentRequests())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())
 	h := &Handler{
-		backend: backend, options: options, pageDuration: options.RequestTimeout / 2,
+		backend: backend, options: options, pageDuration: options.RequestTimeout / 2, rpcMethods: rpcMethods,
 		memory: admission.NewBudget(options.MemoryBytes), streamMemory: admission.NewBudget(options.MemoryBytes),
 		bodyMemory: admission.NewBudget(bodyMemoryBytes), parserMemory: admission.NewBudget(bodyMemoryBytes),
 	}

@@ -25,13 +25,10 @@ type rpcMethod struct {
 	needsMeta bool
 }
 
-// listRPCMethods returns the sorted names of the methods that the node serves. init sets it, since one of rpcMethods calls it.
-var listRPCMethods func(hasMeta bool) []string
-
-func init() {
-	listRPCMethods = func(hasMeta bool) []string {
-		return slices.DeleteFunc(slices.Sorted(maps.Keys(rpcMethods)), func(name string) bool { return rpcMethods[name].needsMeta && !hasMeta })
-	}
+// listRPCMethods returns the sorted names of the methods that the node serves.
+func (h *Handler) listRPCMethods(hasMeta bool) []string {
+	isAbsent := func(name string) bool { return h.rpcMethods[name].needsMeta && !hasMeta }
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.rpcMethods)), isAbsent)
 }
 
 var rpcMethods = map[string]rpcMethod{
@@ -132,7 +129,7 @@ func (h *Handler) serveRPCMethod(ctx context.Context, writer *replyWriter, reque
 	if request.ID != "" {
 		id = json.RawMessage(request.ID)
 	}
-	method, isKnown := rpcMethods[request.Method]
+	method, isKnown := h.rpcMethods[request.Method]
 	var err error
 	switch {
 	case request.Error != nil:

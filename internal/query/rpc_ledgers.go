@@ -97,7 +97,7 @@ func (h *Handler) getRPCVersionInfo(ctx context.Context, _ *rpc.GetVersionInfoRe
 	response := rpc.GetVersionInfoResponse{
 		Version: "ledgersync " + build.Version, CommitHash: build.Commit, BuildTimestamp: build.CommitTime, ProtocolVersion: header.Version,
 	}
-	methods := listRPCMethods(h.requireMeta(rpc.GetVersionInfoMethodName) == nil)
+	methods := h.listRPCMethods(h.requireMeta(rpc.GetVersionInfoMethodName) == nil)
 	return &rpcVersionInfo{response, methods, rpcLimits, map[string]any{"keeps": "all", "fromLedger": oldestLedger}}, err
 }
 
