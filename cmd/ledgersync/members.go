@@ -30,7 +30,7 @@ func newStoreAddCommand() *cobra.Command {
 		Long: `Start the store with --name NAME, before or after this command. It then receives its share of the
 segments. No process needs a restart. A drained store may be added again.
 
-Add NAME to store_names too, at any time. The node then waits for the store even if every other member is restored
+Add NAME to store_names too, right away. Only then does the node wait for the store if every other member is restored
 from a copy that was made before it joined.`,
 		Example: "  ledgersync store add --config ledgersync.toml store-3",
 	}, confirmation, func(name string) (protocol.AdminRequest, error) {

@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 trusted hashes, stitches them into one node and serves queries.
 
 Exit codes: 0 success, 1 failure, 2 usage, 3 the node is halted (sync exits 1 for
-an unsupported or diverged ledger), 4 a change to the node is not durable yet.`
+an unsupported or diverged ledger), 4 'member remove' waits for another member.`
 	root.Example = `  ledgersync demo
   ledgersync sync --data node --mirror https://archive.example --trusted-hashes hashes.json`
 	root.SilenceErrors = true
