@@ -98,32 +98,39 @@ func (s *spool) Write(content []byte) (int, error) {
 	return len(content), nil
 }
 
-func (s *spool) writePiece(block *spoolBlock, offset int64, piece []byte) error {
-	for hasFailed := false; ; hasFailed = true {
-		if offset == 0 && s.budget.tryReserveBytes(spoolBlockBytes) {
-			block.memory = blockPool.Get().(*[spoolBlockBytes]byte)
+// writePiece waits while the disk is full.
+func (s *spool) writePiece(block *spoolBlock, offset int64, piece []byte) (err error) {
+	hasFailed := false
+	isDone := wait.Retry(s.ctx, wait.Constant(retryInterval), func() bool {
+		err = s.tryWritePiece(block, offset, piece)
+		if err == nil || !vfs.IsDiskFull(err) {
+			return true
 		}
-		var err error
-		if block.memory != nil {
-			copy(block.memory[offset:], piece)
-		} else {
-			err = s.writeToFile(piece, block.fileOffset+offset)
-		}
-		if err == nil {
-			if hasFailed {
-				s.problems.clearProblem(problemDiskFull)
-			}
-			return nil
-		}
-		err = fmt.Errorf("spool a segment in %s: %w", s.directory, err)
-		if !vfs.IsDiskFull(err) {
-			return err
-		}
+		hasFailed = true
 		s.problems.raiseProblem(problemDiskFull, err)
-		if !wait.Sleep(s.ctx, retryInterval) {
-			return context.Cause(s.ctx)
-		}
+		return false
+	})
+	if !isDone {
+		return context.Cause(s.ctx)
 	}
+	if hasFailed && err == nil {
+		s.problems.clearProblem(problemDiskFull)
+	}
+	return err
+}
+
+func (s *spool) tryWritePiece(block *spoolBlock, offset int64, piece []byte) error {
+	if offset == 0 && s.budget.tryReserveBytes(spoolBlockBytes) {
+		block.memory = blockPool.Get().(*[spoolBlockBytes]byte)
+	}
+	if block.memory != nil {
+		copy(block.memory[offset:], piece)
+		return nil
+	}
+	if err := s.writeToFile(piece, block.fileOffset+offset); err != nil {
+		return fmt.Errorf("spool a segment in %s: %w", s.directory, err)
+	}
+	return nil
 }
 
 func (s *spool) writeToFile(piece []byte, offset int64) error {

@@ -104,7 +104,7 @@ func hasNextVersion(err error) bool {
 	return err == nil && version > 0 && version <= maxNextVersion
 }
 
-// largeInputSlots belongs to the process, as its memory does.
+// largeInputSlots belongs to the process, as its memory does. It is a channel for the same reason as inflateSlots.
 var largeInputSlots = make(chan struct{}, 1)
 
 // LargeInputSlot is the right to hold one input above LargeLedgerBytes. The zero value is not held. It is not safe for concurrent use.
