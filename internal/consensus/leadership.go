@@ -268,7 +268,10 @@ func (m *machine) findSuccessor(next *State, candidates []candidate) *candidate 
 	ownClass := findCandidate(candidates, g.raftID).getClass(g.last)
 	for _, voter := range next.Voters {
 		c := findCandidate(candidates, voter.RaftID)
-		if c.isCaughtUp && !c.isSilent && g.last.isVoter(c.RaftID) && c.getClass(g.last) < ownClass {
+		if !c.isCaughtUp || c.isSilent {
+			continue
+		}
+		if g.last.isVoter(c.RaftID) && c.getClass(g.last) < ownClass {
 			return c
 		}
 	}

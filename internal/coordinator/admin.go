@@ -62,7 +62,8 @@ func (l *leader) checkVotersCanWrite() error {
 	for _, voter := range status.Voters {
 		name, isStore := strings.CutPrefix(voter, sourceuse.StorePrefix)
 		hasProblem := slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.HasPrefix(problem, voter+" ") })
-		if hasProblem || isStore && l.stores.HasFailingDisk(name) {
+		isFailingStore := isStore && l.stores.HasFailingDisk(name)
+		if hasProblem || isFailingStore {
 			failing = append(failing, voter)
 		}
 	}
@@ -120,7 +121,8 @@ func (l *leader) planSettings(request *protocol.AdminRequest) (protocol.NodeSett
 // its settings, so that a correction of the configuration can end a failed first start.
 func (s *server) seedSettings(ctx context.Context, term *consensus.Term, record *protocol.Record) error {
 	stored := record.Settings
-	isNew := stored.Revision == 0 || stored.Revision == 1 && record.Identity == protocol.Identity{}
+	hasFailedFirstStart := stored.Revision == 1 && record.Identity == protocol.Identity{}
+	isNew := stored.Revision == 0 || hasFailedFirstStart
 	if !isNew && stored.Revision >= s.options.MinSettingsRevision {
 		for _, difference := range nodesettings.ListDifferences(&stored, s.options.getConfiguration()) {
 			slog.Warn("the node keeps its settings until 'ledgersync settings apply'", "difference", difference)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
@@ -51,7 +53,7 @@ func TestConcurrentChangesOfTheSettingsAreAllApplied(t *testing.T) {
 			go func() { results <- n.administer(request) }()
 		}
 		for range changeCount {
-			requireNoError(t, <-results)
+			require.NoError(t, <-results)
 		}
 		if actual := len(n.waitForWatermark(0).Mirrors); actual != changeCount+1 {
 			t.Fatalf("mirrors: expected %d, actual %d", changeCount+1, actual)

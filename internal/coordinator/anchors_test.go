@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -21,7 +23,7 @@ func (n *testNode) startTipServer(passphrase string, anchor chain.Anchor) (url s
 
 func (n *testNode) setNetwork(urls ...string) {
 	n.Helper()
-	requireNoError(n.T, n.administer(protocol.AdminRequest{
+	require.NoError(n.T, n.administer(protocol.AdminRequest{
 		ChangeSettings: &protocol.SettingsChange{NetworkURLs: urls, RemoveNetwork: len(urls) == 0},
 	}))
 }

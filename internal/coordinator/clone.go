@@ -38,10 +38,13 @@ func (l *leader) exceedsFollower() bool {
 	if stitched == 0 || !l.prefix.IsAvailable() {
 		return true
 	}
-	if l.network != nil {
-		return l.getTarget() > stitched+chain.Sequence(l.prefix.Size) || l.condition.IsBlocked && l.mayNeedCloneInput()
+	if l.network == nil {
+		return l.getTarget() > stitched
 	}
-	return l.getTarget() > stitched
+	if l.getTarget() > stitched+chain.Sequence(l.prefix.Size) {
+		return true
+	}
+	return l.condition.IsBlocked && l.mayNeedCloneInput()
 }
 
 // mayNeedCloneInput reports whether a block would start the monitor.
@@ -69,7 +72,9 @@ func (l *leader) updateClone(now time.Time, reservedThrough chain.Sequence) erro
 		}
 	}
 	defer l.limitWalks()
-	if c.isActive, c.awaitsSourceSync = false, false; !l.needsClone() {
+	c.isActive = false
+	c.awaitsSourceSync = false
+	if !l.needsClone() {
 		if c.monitor != nil {
 			c.monitor.Stop()
 			c.monitor = nil
@@ -109,9 +114,9 @@ func (l *leader) limitWalks() {
 	c, walker := &l.clone, l.workers.Scheduler.GetWalker()
 	isSource := func(config protocol.MirrorConfig) bool { return config.IsCloneSource }
 	switch mirrors := l.distribution.Settings.Mirrors; {
-	case c.monitor == nil || c.view == nil || !slices.ContainsFunc(mirrors, isSource):
+	case c.monitor == nil, c.view == nil, !slices.ContainsFunc(mirrors, isSource):
 		walker.SetCeiling(trust.MaxLedger, true)
-	case c.awaitsSourceSync || c.isActive && len(c.view.Sources) == 0:
+	case c.awaitsSourceSync, c.isActive && len(c.view.Sources) == 0:
 		walker.SetCeiling(c.view.End, false)
 	case l.distribution.HasOtherMirror():
 		walker.SetCeiling(trust.MaxLedger, true)
@@ -131,7 +136,8 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 		if l.network != nil {
 			options.GetAnchor = l.network.Client.GetAnchor
 		}
-		if c.monitor, err = clonesource.StartMonitor(l.ctx, &l.background, options); err != nil {
+		c.monitor, err = clonesource.StartMonitor(l.ctx, &l.background, options)
+		if err != nil {
 			return false, &ConfigurationError{err}
 		}
 	}
@@ -169,8 +175,10 @@ func (l *leader) getSourceTimeout() time.Duration {
 func (l *leader) updateFoundSegments(now time.Time) (isWaiting bool) {
 	c, planner := &l.clone, l.prefix.Clones
 	needsDigest := planner.NeedsFoundDigest(l.distribution.StoreList)
-	if needsDigest && now.Sub(c.digestRequestTime) > timers.ReplyTimeout && l.stores.RequestRunningDigest(l.options.ContentDigest.Ledger) {
-		c.digestRequestTime = now
+	if needsDigest && now.Sub(c.digestRequestTime) > timers.ReplyTimeout {
+		if isSent := l.stores.RequestRunningDigest(l.options.ContentDigest.Ledger); isSent {
+			c.digestRequestTime = now
+		}
 	}
 	c.startTime = cmp.Or(c.startTime, now)
 	if planner.AwaitsHolder(now) {
@@ -213,10 +221,15 @@ func (l *leader) selectMirrors(mirrors []protocol.MirrorConfig) []protocol.Mirro
 	others := slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) bool { return config.IsCloneSource })
 	// A follower needs the header files of the ledgers that it reads from a source.
 	hasFollowerInput := l.network != nil && hasMeta(l.identity) && l.prefix.Clones.GetInputEnd() > 0
-	if len(others) > 0 && (len(l.options.CloneSources) == 0 || !l.needsClone() && !hasFollowerInput || l.clone.awaitsSourceSync) {
+	switch {
+	case len(others) == 0:
+		return mirrors
+	case len(l.options.CloneSources) == 0, l.clone.awaitsSourceSync:
 		return others
+	case l.needsClone(), hasFollowerInput:
+		return mirrors
 	}
-	return mirrors
+	return others
 }
 
 // listCloneSourceURLs returns the configured sources, and the other stores of those that are nodes.

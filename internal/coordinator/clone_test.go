@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/networktip"
 	"ledgersync/internal/source/clonesource"
@@ -95,7 +97,7 @@ func (c *followingClone) waitForHalt() *protocol.Status {
 
 func writeManifest(t *testing.T, backup string, end chain.Sequence) {
 	manifest, err := json.Marshal(&clonesource.Manifest{Identity: testIdentity, End: clonesource.Point{Ledger: end}})
-	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(backup, clonesource.ManifestKey), manifest, 0o600)))
+	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(backup, clonesource.ManifestKey), manifest, 0o600)))
 }
 
 // Within a segment of the tip, a new leader polls its clone sources only after the follower has failed.

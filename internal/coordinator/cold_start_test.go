@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/testutil"
@@ -66,7 +68,7 @@ func TestStoreOfAnotherNodeChangesNothing(t *testing.T) {
 func TestCoordinatorRefusesTheDirectoryOfAnotherNode(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, _ := newTestNode(t, 1)
-		requireNoError(t, n.stop())
+		require.NoError(t, n.stop())
 		writeCount := n.disk.GetWriteCount()
 		n.options.NodeID = "other"
 		n.start()
@@ -180,8 +182,8 @@ func TestDrainedStoresThatReturnFirstDoNotDecideTheWatermark(t *testing.T) {
 		added := []*fakeStore{n.startStore("store-d"), n.startStore("store-e")}
 		n.addStore("store-d")
 		n.addStore("store-e")
-		requireNoError(t, n.drainStore("store-a"))
-		requireNoError(t, n.drainStore("store-b"))
+		require.NoError(t, n.drainStore("store-a"))
+		require.NoError(t, n.drainStore("store-b"))
 		n.waitForMembers("store-c", "store-d", "store-e")
 		upload(listReceipts(2, 4), added...)
 		n.waitForWatermark(319)
@@ -215,7 +217,7 @@ func TestColdStartContinuesOnceTheDeadStoreIsDeclaredLost(t *testing.T) {
 			t.Fatalf("expected no lease during the cold start, actual %+v", worker.listLeases())
 		}
 		_, err := n.removeLost("store-c", false)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		n.waitForWatermark(511)
 		n.waitForMembers("store-a", "store-b")
 	})
@@ -238,7 +240,7 @@ func TestLossOfAMajorityNeedsTheOperatorsConsent(t *testing.T) {
 		n.requireUnavailable(lateDuration, "store-c")
 		for _, name := range []string{"store-b", "store-c"} {
 			_, err = n.removeLost(name, true)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		n.requireWatermark(127)
 	})
@@ -276,7 +278,7 @@ func TestEmptyMajorityFormsANodeOnlyOnceTheIntactStoreIsDeclaredLost(t *testing.
 			t.Fatalf("expected a refusal that names --unsafe, actual %v", err)
 		}
 		_, err := n.removeLost("store-c", true)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		n.requireWatermark(0)
 		n.waitForMembers("store-a", "store-b")
 	})

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
 )
@@ -35,11 +37,11 @@ func TestDamagedFileOfTheCoordinatorChangesNoAnswer(t *testing.T) {
 				upload(listReceipts(0, 3), stores...)
 				expected := n.waitForWatermark(255).ContentDigest
 				time.Sleep(quietDuration)
-				requireNoError(t, n.stop())
+				require.NoError(t, n.stop())
 				path := filepath.Join(testDirectory, name)
 				content, err := vfs.ReadFile(n.disk, path)
-				requireNoError(t, err)
-				requireNoError(t, vfs.WriteFile(n.disk, path, damage(content)))
+				require.NoError(t, err)
+				require.NoError(t, vfs.WriteFile(n.disk, path, damage(content)))
 				n.start()
 				if actual := n.requireWatermark(255).ContentDigest; actual != expected {
 					t.Fatalf("content digest: expected %s, actual %s", expected, actual)

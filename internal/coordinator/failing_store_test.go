@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
@@ -13,7 +15,7 @@ import (
 func TestUnstitchedSegmentOfAnAbsentStoreIsReplayed(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, stores := newTestNode(t, 3)
-		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
+		require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
 		for _, store := range stores {
 			store.update(func() { store.ignoresCopies = true })
 		}
@@ -34,7 +36,7 @@ func TestStoreWithoutAnInventoryIsLostAfterTheTimeout(t *testing.T) {
 		n, stores := newTestNode(t, 3)
 		upload(listReceipts(0, 0), stores[0], stores[1])
 		n.waitForWatermark(63)
-		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: 3 * time.Second}}))
+		require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: 3 * time.Second}}))
 		stores[0].update(func() { stores[0].isInventoryStuck = true })
 		n.restart()
 		testutil.WaitUntil(t, "the segment is copied", func() bool { return stores[2].countSegments() == 1 })
@@ -58,8 +60,8 @@ func TestChangesThatWouldStopTheWatermarkAreRefused(t *testing.T) {
 			}
 			stores[1].update(func() { setFault(stores[1]) })
 			n.waitForProblem(protocol.PartyCluster, "the watermark cannot advance: 1 stores are writable")
-			requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 1}}))
-			requireNoError(t, n.drainStore("store-c"))
+			require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 1}}))
+			require.NoError(t, n.drainStore("store-c"))
 		})
 	}
 }
@@ -70,7 +72,7 @@ func TestLastCopyOnAStoreWithoutAnInventoryIsReplayedAfterTheTimeout(t *testing.
 		upload(listReceipts(0, 0), stores[0], stores[1])
 		upload(listReceipts(1, testSegmentCount-1), stores[1], stores[2])
 		n.waitForWatermark(testSegmentSize.Range(testSegmentCount - 1).Last)
-		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: 3 * time.Second}}))
+		require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: 3 * time.Second}}))
 		stopStores(stores...)
 		stores[0].isInventoryStuck = true
 		delete(stores[1].receipts, testSegmentSize.Range(0))
@@ -86,7 +88,7 @@ func TestLeaderDoesNotAwaitTheInventoryOfAnUninitializedStore(t *testing.T) {
 		n, stores := newTestNode(t, 3)
 		upload(listReceipts(0, 0), stores[0], stores[1])
 		n.waitForWatermark(63)
-		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
+		require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
 		stopStores(stores...)
 		stores[0].isInventoryStuck, stores[0].hasInitializationFailure = true, true
 		delete(stores[1].receipts, testSegmentSize.Range(0))

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/testutil"
@@ -33,7 +35,7 @@ func (n *testNode) findLeader() *testCoordinator {
 
 func (c *testCoordinator) getCounter(name string) float64 {
 	families, err := c.registry.Gather()
-	requireNoError(c.node.T, err)
+	require.NoError(c.node.T, err)
 	for _, family := range families {
 		if family.GetName() == name {
 			return family.GetMetric()[0].GetCounter().GetValue()
@@ -72,7 +74,7 @@ func TestCoordinatorsLoseTheirDisksBesideADeadStore(t *testing.T) {
 			n.waitForWatermark(127)
 			n.stopStoresInTurn(stores[2])
 			for _, c := range n.coordinators {
-				requireNoError(t, c.stop())
+				require.NoError(t, c.stop())
 				c.disk = memfs.New()
 			}
 			time.Sleep(lateDuration)
@@ -174,7 +176,7 @@ func TestCoordinatorAtANewAddressTakesOver(t *testing.T) {
 		n, stores := newTestNode(t, 3)
 		upload(listReceipts(0, 0), stores...)
 		n.waitForWatermark(63)
-		requireNoError(t, n.stop())
+		require.NoError(t, n.stop())
 		n.name = "moved"
 		n.options.Coordinators = []string{getAddress(n.name)}
 		n.connectClient()
@@ -203,7 +205,7 @@ func TestSlowLinksKeepTheLeaderAndStatus(t *testing.T) {
 			for endTime := time.Now().Add(duration / 2); time.Now().Before(endTime); {
 				var err error
 				status, err = n.getStatus(testTimeout)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			if status.Watermark != 127 || status.Epoch != expected || len(status.Workers) != 1 {
 				t.Fatalf("expected watermark 127 in epoch %d with a worker, actual %+v", expected, status)
@@ -253,7 +255,7 @@ func TestFingerprintsSurviveTheLossOfEveryCoordinatorAndSegment(t *testing.T) {
 		upload(receipts, stores[0], stores[1])
 		n.waitForWatermark(200)
 		time.Sleep(quietDuration)
-		requireNoError(t, n.stop())
+		require.NoError(t, n.stop())
 		stores[0].wipeDisk()
 		stores[1].wipeDisk()
 		n.restartEmpty()

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/consensus"
@@ -70,7 +72,7 @@ func (n *testNode) newStore(name string) *fakeStore {
 
 func newStoreDisk(t *testing.T) storeDisk {
 	disk := storeDisk{receipts: map[chain.Range]*chain.Receipt{}, marks: map[chain.SegmentID]bool{}, files: memfs.New()}
-	requireNoError(t, disk.files.MkdirAll(testDirectory))
+	require.NoError(t, disk.files.MkdirAll(testDirectory))
 	return disk
 }
 

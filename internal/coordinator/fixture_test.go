@@ -16,6 +16,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgersync/internal/coordinator/chaintest"
@@ -65,13 +67,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startTask runs task until the returned function is called or the test ends. That function returns the error of task.
 func startTask(t *testing.T, task func(context.Context) error) (stop func() error, done <-chan struct{}) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -116,7 +111,7 @@ type testProcess struct {
 func (n *testNode) startProcess(host string, task func(context.Context, net.Listener, *transport.Credentials) error) testProcess {
 	process := n.network.StartProcess(host)
 	listener, err := process.Listen(testPort)
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	credentials := n.credentials.WithDialer(process.Dial)
 	stop, done := startTask(n.T, func(ctx context.Context) error {
 		defer process.Kill()
@@ -161,7 +156,7 @@ func newTestNode(t *testing.T, storeCount int) (*testNode, []*fakeStore) {
 
 func startTestNode(t *testing.T, coordinatorCount, storeCount int) (n *testNode, stores []*fakeStore) {
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n = &testNode{T: t, network: memnet.New(), credentials: credentials, options: Options{
 		NodeID: "node", Directory: testDirectory, Engine: testIdentity.Engine, Passphrase: testIdentity.Passphrase,
 		SegmentSize: testSegmentSize, Mirrors: []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}},
@@ -215,7 +210,7 @@ func (c *testCoordinator) restart() { c.restartOn(c.disk) }
 func (c *testCoordinator) restartEmpty() { c.restartOn(memfs.New()) }
 
 func (c *testCoordinator) restartOn(disk *memfs.FS) {
-	requireNoError(c.node.T, c.stop())
+	require.NoError(c.node.T, c.stop())
 	c.disk = disk
 	c.start()
 }
@@ -224,12 +219,12 @@ func (c *testCoordinator) restartOn(disk *memfs.FS) {
 func copyDisk(t *testing.T, disk *memfs.FS) *memfs.FS {
 	time.Sleep(quietDuration)
 	names, err := disk.List(testDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	duplicate := memfs.New()
-	requireNoError(t, duplicate.MkdirAll(testDirectory))
+	require.NoError(t, duplicate.MkdirAll(testDirectory))
 	for _, name := range names {
 		content, err := vfs.ReadFile(disk, filepath.Join(testDirectory, name))
-		requireNoError(t, errors.Join(err, vfs.WriteFile(duplicate, filepath.Join(testDirectory, name), content)))
+		require.NoError(t, errors.Join(err, vfs.WriteFile(duplicate, filepath.Join(testDirectory, name), content)))
 	}
 	return duplicate
 }
@@ -248,7 +243,7 @@ func (n *testNode) startServer(handler http.HandlerFunc) string {
 	process := n.network.StartProcess("127.0.0.1")
 	n.serverCount++
 	listener, err := process.Listen(100_000 + n.serverCount)
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	n.Cleanup(process.Kill)
 	go func() { _ = http.Serve(listener, handler) }()
 	return "http://" + listener.Addr().String()
@@ -263,7 +258,7 @@ func (n *testNode) administer(request protocol.AdminRequest) error {
 
 func (n *testNode) changeSettings(change protocol.SettingsChange) {
 	n.Helper()
-	requireNoError(n.T, n.administer(protocol.AdminRequest{ChangeSettings: &change}))
+	require.NoError(n.T, n.administer(protocol.AdminRequest{ChangeSettings: &change}))
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -292,7 +287,7 @@ func (n *testNode) waitForStatus(description string, condition func(*protocol.St
 		if _, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting {
 			return false
 		}
-		requireNoError(n.T, err)
+		require.NoError(n.T, err)
 		return condition(status)
 	})
 	return status

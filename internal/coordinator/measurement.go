@@ -31,14 +31,18 @@ func (l *leader) updateCondition(now time.Time) {
 	input.IsUnproven = l.prefix.IsUnproven(l.reported.Ledger)
 	search := l.identityFailure
 	if search.Block != nil {
-		input.Blocks, input.VerifiedCheckpoint = []scheduler.BlockedRange{*search.Block}, search.Block.File.VerifiedCheckpoint
+		input.Blocks = []scheduler.BlockedRange{*search.Block}
+		input.VerifiedCheckpoint = search.Block.File.VerifiedCheckpoint
 		input.AwaitsSource = false
 	}
 	previous := c.State
-	if c.Update(now, &input); c.State != previous || l.progress.IsDue(now) {
-		c.HasWork = search.Block == nil && (!workers.IsScheduling || workers.Scheduler.HasWork(now))
-		workers.ReleaseWorkers(!c.HasWork && (c.State == protocol.StateSynced || c.State == protocol.StateHalted))
-		if l.updateAbsences(now); l.isReportable && l.isWorking {
+	c.Update(now, &input)
+	if c.State != previous || l.progress.IsDue(now) {
+		c.HasWork = l.hasWork(now)
+		isAtEnd := c.State == protocol.StateSynced || c.State == protocol.StateHalted
+		workers.ReleaseWorkers(isAtEnd && !c.HasWork)
+		l.updateAbsences(now)
+		if l.isReportable && l.isWorking {
 			l.updateDerivedProblems(now, l.nodeSettings.Mirrors)
 		}
 		l.measureProgress(now, l.getTarget())
@@ -46,6 +50,14 @@ func (l *leader) updateCondition(now time.Time) {
 	if l.isReportable {
 		l.timeline.AddSample(l.sampleProgress(now))
 	}
+}
+
+// hasWork returns condition.Tracker.HasWork.
+func (l *leader) hasWork(now time.Time) bool {
+	if l.identityFailure.Block != nil {
+		return false
+	}
+	return !l.workers.IsScheduling || l.workers.Scheduler.HasWork(now)
 }
 
 func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
@@ -72,7 +84,7 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 	}
 }
 
-// isCompetingForInput reports whether chunks need only the files that measureInput sizes, and share the mirrors'
+// isCompetingForInput reports whether chunks need only the files that Survey.MeasureInput sizes, and share the mirrors'
 // bandwidth. A configured cap gives each worker its own part of that.
 func (l *leader) isCompetingForInput() bool {
 	return engine.ComputesState(l.identity.Engine) && len(l.nodeSettings.MetaSources) == 0 &&

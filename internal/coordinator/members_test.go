@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -20,7 +22,7 @@ func (n *testNode) drainStore(name string) error {
 
 func (n *testNode) addStore(name string) {
 	n.Helper()
-	requireNoError(n.T, n.administer(protocol.AdminRequest{AddStore: name}))
+	require.NoError(n.T, n.administer(protocol.AdminRequest{AddStore: name}))
 }
 
 // waitForMembers waits until the members are expected, and all are connected.
@@ -50,7 +52,7 @@ func TestDrainedStoreLeavesAfterItsSegmentsAreCopied(t *testing.T) {
 		n, stores := newTestNode(t, 3)
 		upload(listReceipts(0, 3), stores[0], stores[1])
 		n.waitForWatermark(255)
-		requireNoError(t, n.drainStore("store-a"))
+		require.NoError(t, n.drainStore("store-a"))
 		testutil.WaitUntil(t, "the store is drained", func() (isDrained bool) {
 			stores[0].update(func() { isDrained = stores[0].isDrained })
 			return isDrained
@@ -186,9 +188,9 @@ func TestAddedStoreThatNeverStartsDelaysNoRepair(t *testing.T) {
 		n.waitForWatermark(63)
 		n.addStore("mistyped")
 		n.waitForProblem(protocol.PartyCluster, "store mistyped was added and is not connected")
-		requireNoError(t, n.drainStore("store-a"))
+		require.NoError(t, n.drainStore("store-a"))
 		testutil.WaitUntilWithin(t, lateDuration, "the segment is copied", func() bool { return stores[2].countSegments() == 1 })
-		requireNoError(t, n.drainStore("mistyped"))
+		require.NoError(t, n.drainStore("mistyped"))
 		n.waitForMembers("store-b", "store-c")
 	})
 }
@@ -203,12 +205,12 @@ func TestDrainOfTheLastCopiesNeedsTheOperatorsConsent(t *testing.T) {
 		n.changeSettings(protocol.SettingsChange{Replicas: 1})
 		for _, store := range stores[:2] {
 			requireErrorText(t, n.drainStore(store.hello.Name), "last copies of 127 ledgers")
-			requireNoError(t, n.administer(protocol.AdminRequest{DrainStore: store.hello.Name, DiscardsLastCopies: true}))
+			require.NoError(t, n.administer(protocol.AdminRequest{DrainStore: store.hello.Name, DiscardsLastCopies: true}))
 		}
 		n.requireWatermark(127)
 		reply, err := transport.CallLeader[protocol.Empty, protocol.WatermarkReply](
 			t.Context(), n.client, protocol.GetWatermarkProcedure, &protocol.Empty{})
-		if requireNoError(t, err); !strings.Contains(reply.NotCurrent, "no connected store has ledgers 1..127") {
+		if require.NoError(t, err); !strings.Contains(reply.NotCurrent, "no connected store has ledgers 1..127") {
 			t.Fatalf("expected the missing ledgers in NotCurrent, actual %q", reply.NotCurrent)
 		}
 	})
@@ -220,7 +222,7 @@ func TestDrainThatWouldFreezeTheWatermarkIsRefused(t *testing.T) {
 		upload(listReceipts(0, 1), stores[1], stores[2])
 		n.waitForWatermark(127)
 		n.stopStoresInTurn(stores[0])
-		requireNoError(t, n.drainStore("store-b"))
+		require.NoError(t, n.drainStore("store-b"))
 		requireErrorText(t, n.drainStore("store-c"), "would stop the watermark")
 		upload(listReceipts(2, 2), stores[2], stores[3])
 		n.waitForWatermark(191)
@@ -233,18 +235,18 @@ func TestCancelledDrainRestoresTheStore(t *testing.T) {
 		upload(listReceipts(0, 1), stores[0], stores[1])
 		n.waitForWatermark(127)
 		stores[2].update(func() { stores[2].ignoresCopies = true })
-		requireNoError(t, n.drainStore("store-a"))
+		require.NoError(t, n.drainStore("store-a"))
 		n.waitForStatus("the store is draining", func(status *protocol.Status) bool { return status.Stores[0].Draining })
-		requireNoError(t, n.administer(protocol.AdminRequest{CancelDrain: "store-a"}))
+		require.NoError(t, n.administer(protocol.AdminRequest{CancelDrain: "store-a"}))
 		if status := n.requireWatermark(127); len(status.Stores) != 3 || status.Stores[0].Draining {
 			t.Fatalf("expected 3 active stores, actual %+v", status.Stores)
 		}
 
 		n.stopStoresInTurn(stores[0])
-		requireNoError(t, n.drainStore("store-a"))
+		require.NoError(t, n.drainStore("store-a"))
 		stores[0].start()
 		n.waitForMembers("store-b", "store-c")
-		requireNoError(t, n.administer(protocol.AdminRequest{CancelDrain: "store-a"}))
+		require.NoError(t, n.administer(protocol.AdminRequest{CancelDrain: "store-a"}))
 		n.waitForMembers("store-a", "store-b", "store-c")
 		n.waitForStatus("its copies count again", func(status *protocol.Status) bool { return status.Stores[0].Segments == 2 })
 	})

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/coordinator/nodesettings"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/wire/protocol"
@@ -14,7 +16,7 @@ func TestFlagsReplaceAChangedMirrorAtTheNextStart(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, _ := newTestNode(t, 1)
 		for _, url := range []string{n.options.Mirrors[0].URL, "file://" + t.TempDir()} {
-			requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url, MaxConcurrency: 8}}))
+			require.NoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url, MaxConcurrency: 8}}))
 		}
 		n.options.MinSettingsRevision = 100
 		n.restart()
@@ -33,7 +35,7 @@ func TestLastMetaSourceOfTheMetaEngineIsNotRemoved(t *testing.T) {
 		}
 		n.replaceWithNewNode(stores...)
 		n.waitForWatermark(0)
-		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
+		require.NoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
 		if err := n.administer(
 			protocol.AdminRequest{RemoveMirror: n.options.MetaSources[1].URL},
 		); err == nil ||
@@ -47,13 +49,13 @@ func TestRemovedMirrorsNeverFillTheSettings(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, _ := newTestNode(t, 1)
 		keptURL := "file://" + t.TempDir()
-		requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: keptURL}}))
-		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
+		require.NoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: keptURL}}))
+		require.NoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
 		for index := range 20 {
 			url := fmt.Sprintf("file:///absent/%d%s", index, strings.Repeat("/archive", 300))
-			requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url}}))
+			require.NoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url}}))
 			for range 2 { // A client repeats the command after a lost reply.
-				requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: url}))
+				require.NoError(t, n.administer(protocol.AdminRequest{RemoveMirror: url}))
 			}
 		}
 		if actual := n.waitForWatermark(0).Mirrors; len(actual) != 1 || actual[0].URL != nodesettings.GetMirrorName(keptURL) {
@@ -74,8 +76,8 @@ func TestFlagsRestoreARemovedSourceAtTheNextStart(t *testing.T) {
 			if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 3 {
 				t.Fatalf("after a start: expected 3 sources, actual %+v", mirrors)
 			}
-			requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: urls[round%2]}))
-			requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: urls[1-round%2]}))
+			require.NoError(t, n.administer(protocol.AdminRequest{RemoveMirror: urls[round%2]}))
+			require.NoError(t, n.administer(protocol.AdminRequest{RemoveMirror: urls[1-round%2]}))
 			if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 1 {
 				t.Fatalf("after the removals: expected 1 source, actual %+v", mirrors)
 			}
@@ -89,7 +91,7 @@ func TestRestartWithinARunKeepsTheMirrorCommands(t *testing.T) {
 		n.options.MinSettingsRevision = 100
 		n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: "file://" + t.TempDir()})
 		n.restart()
-		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.requireWatermark(0).Mirrors[0].URL}))
+		require.NoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.requireWatermark(0).Mirrors[0].URL}))
 		n.restart()
 		if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 1 {
 			t.Fatalf("expected 1 source, actual %+v", mirrors)

@@ -24,7 +24,7 @@ func TestAbsenceOfEveryWorkerIsAnErrorUntilOneConnects(t *testing.T) {
 	})
 }
 
-// hasErrorBesidesWorkerAbsence ignores the error that a node without workers reports after absenceDelay.
+// hasErrorBesidesWorkerAbsence ignores the error that a node without workers reports after timers.AbsenceDelay.
 func hasErrorBesidesWorkerAbsence(status *protocol.Status) bool {
 	return slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
 		return !strings.HasPrefix(problem.Message, "no worker is connected")

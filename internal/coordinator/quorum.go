@@ -45,7 +45,7 @@ func (s *server) applyMemberStatus(status *consensus.Status) {
 	}
 }
 
-// checkQuorum returns a refusal that names the absent members, once the quorum has been lost for failoverDelay.
+// checkQuorum returns a refusal that names the absent members, once the quorum has been lost for timers.FailoverDelay.
 func (s *server) checkQuorum() error {
 	s.stateMutex.Lock()
 	lossTime := s.quorumLossTime

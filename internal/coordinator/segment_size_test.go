@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/survey"
 	"ledgersync/internal/source/clonesource"
@@ -49,7 +51,7 @@ func TestRestoreWaitsForTheRepairOfItsManifest(t *testing.T) {
 			n, stores := newTestNode(t, 1)
 			backup := t.TempDir()
 			manifestPath := filepath.Join(backup, clonesource.ManifestKey)
-			requireNoError(t, os.WriteFile(manifestPath, []byte("damaged"), 0o600))
+			require.NoError(t, os.WriteFile(manifestPath, []byte("damaged"), 0o600))
 			n.options.SegmentSize, n.options.Mirrors, n.options.CloneSources = 0, nil, []string{"file://" + backup}
 			if hasStoppedNode {
 				url := n.startServer(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
@@ -65,7 +67,7 @@ func TestRestoreWaitsForTheRepairOfItsManifest(t *testing.T) {
 				t.Fatalf("expected a halt at %s with the answer of each source, actual %+v", clonesource.ManifestKey, halt.File)
 			}
 			manifest, err := json.Marshal(&clonesource.Manifest{Identity: testIdentity})
-			requireNoError(t, errors.Join(err, os.WriteFile(manifestPath, manifest, 0o600)))
+			require.NoError(t, errors.Join(err, os.WriteFile(manifestPath, manifest, 0o600)))
 			status := n.waitForStatus("the halt ends", func(status *protocol.Status) bool { return status.Halt == nil })
 			if actual := status.Identity.SegmentSize; actual != testSegmentSize {
 				t.Fatalf("segment size: expected %d, actual %d", testSegmentSize, actual)

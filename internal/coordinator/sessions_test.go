@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/coordinator/session"
 	"ledgersync/internal/coordinator/storeset"
 	"ledgersync/internal/wire/protocol"
@@ -36,5 +38,5 @@ func TestHeartbeatsContinueDuringALongStep(t *testing.T) {
 	if command := <-stream; command.Epoch != 1 {
 		t.Fatalf("after the step: expected a command of epoch 1, actual %+v", command)
 	}
-	requireNoError(t, <-result)
+	require.NoError(t, <-result)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -14,12 +16,12 @@ func TestSettingsOutlastAConfigurationAndTheCoordinatorsDisk(t *testing.T) {
 		n, stores := newTestNode(t, 3)
 		upload(listReceipts(0, 1), stores...)
 		change := &protocol.SettingsChange{Replicas: 3, TransientTimeout: time.Hour, PublishGrace: 2 * time.Hour, StoreTimeout: 3 * time.Hour}
-		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: change}))
-		requireNoError(
+		require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: change}))
+		require.NoError(
 			t,
 			n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "file://" + t.TempDir(), MaxMbitPerSecond: 8}}),
 		)
-		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
+		require.NoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
 		expected := n.waitForStatus("every copy exists", func(status *protocol.Status) bool {
 			return status.Watermark == 127 && status.Progress.SegmentsUnderReplicated == 0
 		})
@@ -68,7 +70,7 @@ func TestChangedConfigurationIsListedUntilItIsApplied(t *testing.T) {
 				t.Errorf("expected a difference with %q and no credentials, actual %q", expected, differences)
 			}
 		}
-		requireNoError(t, n.administer(protocol.AdminRequest{ApplySettings: n.options.getSettings()}))
+		require.NoError(t, n.administer(protocol.AdminRequest{ApplySettings: n.options.getSettings()}))
 		n.waitForTarget(575)
 		status = n.requireWatermark(0)
 		if len(status.SettingsDifferences) > 0 || len(status.Mirrors) != 2 ||
@@ -97,10 +99,10 @@ func TestCorrectedConfigurationReplacesThatOfANodeWithoutAnIdentity(t *testing.T
 func TestUpgradeKeepsTheReplicasOfTheStoredSegments(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, stores := newTestNode(t, 3)
-		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 3}}))
+		require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 3}}))
 		upload(listReceipts(0, 3), stores...)
 		n.waitForWatermark(255)
-		requireNoError(t, n.stop())
+		require.NoError(t, n.stop())
 		stopStores(stores...)
 		for _, store := range stores {
 			store.state.Record.Settings = protocol.NodeSettings{}
@@ -122,7 +124,7 @@ func TestErrorAfterAnAppliedEditAdvisesARestart(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, _ := newTestNode(t, 1)
 		edited := []protocol.MirrorConfig{{URL: n.options.Mirrors[0].URL, MaxConcurrency: 8}}
-		requireNoError(t, n.administer(protocol.AdminRequest{ApplySettings: &protocol.NodeSettings{Mirrors: edited}}))
+		require.NoError(t, n.administer(protocol.AdminRequest{ApplySettings: &protocol.NodeSettings{Mirrors: edited}}))
 		n.waitForProblem(protocol.PartyCluster, "started, restart it")
 		n.options.Mirrors = edited
 		n.restart()

@@ -104,7 +104,8 @@ func (l *leader) getWatermark(ctx context.Context, _ *protocol.Empty) (*protocol
 func (l *leader) buildWatermarkReply(now time.Time) *protocol.WatermarkReply {
 	reply := &protocol.WatermarkReply{Watermark: l.reported, State: l.condition.State, Target: l.getTarget(), Following: l.network != nil}
 	if reply.Following {
-		if reply.NotCurrent = l.tip.DescribeDoubt(now); reply.NotCurrent == "" && reply.State != protocol.StateSynced {
+		reply.NotCurrent = l.tip.DescribeDoubt(now)
+		if reply.NotCurrent == "" && reply.State != protocol.StateSynced {
 			reply.NotCurrent = fmt.Sprintf("state is %s, expected %s", reply.State, protocol.StateSynced)
 		}
 	}
@@ -149,15 +150,18 @@ func (l *leader) buildStatus() *protocol.Status {
 	if !l.tip.AnswerTime.IsZero() {
 		status.TipEvidenceAgeSeconds = new(now.Sub(l.tip.AnswerTime).Seconds())
 	}
-	if l.network == nil || l.tip.DescribeDoubt(now) == "" && now.Sub(l.tip.AnswerTime) <= l.tip.GetDownDelay() {
+	isTipCurrent := l.tip.DescribeDoubt(now) == "" && now.Sub(l.tip.AnswerTime) <= l.tip.GetDownDelay()
+	if l.network == nil || isTipCurrent {
 		status.LagLedgers = new(target - l.reported.Ledger)
 	}
 	status.Errors, status.ResolvedErrors = l.listProblems(now, mirrors)
 	counts := &status.Progress
 	counts.LedgersCommitted, counts.Fraction = l.countCommitted(), l.getCommittedFraction(target)
 	counts.LedgersAnchored, counts.Transactions = l.prefix.Anchors.CountLedgers(), l.prefix.Stitcher.CountTransactions()
-	counts.Leases, counts.Splits, counts.LeasesLost, counts.SegmentsRedone = counters.Leases, counters.Splits, counters.LeasesLost,
-		counters.SegmentsRedone
+	counts.Leases = counters.Leases
+	counts.Splits = counters.Splits
+	counts.LeasesLost = counters.LeasesLost
+	counts.SegmentsRedone = counters.SegmentsRedone
 	counts.SegmentsUnderReplicated = l.prefix.Table.CountUnderReplicated()
 	l.addCloneStatus(status)
 	return status
@@ -251,7 +255,8 @@ func (l *leader) addCloneStatus(status *protocol.Status) {
 	if planner.HasFound() {
 		status.Clone.Sources = append(status.Clone.Sources, cloning.FoundSourceName)
 	}
-	if status.Progress.Limit == protocol.LimitMirrors || c.awaitsSourceSync && len(running) == 0 {
+	isIdleForSource := c.awaitsSourceSync && len(running) == 0
+	if status.Progress.Limit == protocol.LimitMirrors || isIdleForSource {
 		status.Progress.Limit = protocol.LimitCloneSource
 	}
 }

@@ -23,7 +23,8 @@ func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorC
 	add := func(party protocol.Party, since time.Time, message string) {
 		present = append(present, protocol.Problem{Party: party, Message: message, Time: since})
 	}
-	if outage := l.findMirrorOutage(now, mirrors); outage != nil && (l.condition.HasWork || len(l.condition.DueBlocks) > 0) {
+	needsMirrors := l.condition.HasWork || len(l.condition.DueBlocks) > 0
+	if outage := l.findMirrorOutage(now, mirrors); outage != nil && needsMirrors {
 		present = append(present, *outage)
 	}
 	if failure := l.identityFailure; failure.Err != nil && failure.Block == nil {
@@ -65,15 +66,15 @@ func (l *leader) updateAbsences(now time.Time) {
 	l.absences = l.absences.Update(now, messages)
 }
 
-// findMirrorOutage is sourceUse.findOutage, unless the only mirrors are the clone sources, whose failures have their own errors.
+// findMirrorOutage is sourceuse.Meter.FindOutage, unless the only mirrors are the clone sources, whose failures have their own errors.
 func (l *leader) findMirrorOutage(now time.Time, mirrors []protocol.MirrorConfig) *protocol.Problem {
 	outage := l.sourceUse.FindOutage(now, mirrors)
 	if outage != nil && !slices.ContainsFunc(mirrors, func(config protocol.MirrorConfig) bool { return !config.IsCloneSource }) {
 		if l.clone.isActive {
 			return nil
 		}
-		outage.Party, outage.Message = protocol.PartyCloneSource,
-			"no clone source supplies the next ledgers, and there is no --mirror to replay them from. The sync resumes by itself"
+		outage.Party = protocol.PartyCloneSource
+		outage.Message = "no clone source supplies the next ledgers, and there is no --mirror to replay them from. The sync resumes by itself"
 	}
 	return outage
 }

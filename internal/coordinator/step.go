@@ -103,7 +103,10 @@ func (l *leader) areSettingsCommitted() bool { return l.record.Settings.Replicas
 
 // updateTip passes the latest view of the network to the scheduler.
 func (l *leader) updateTip(now time.Time) error {
-	isFollowing := l.network != nil && l.anchorTip(now)
+	isFollowing := false
+	if l.network != nil {
+		isFollowing = l.anchorTip(now)
+	}
 	l.workers.Scheduler.SetFollowing(isFollowing)
 	l.workers.Scheduler.SetNetworkDown(isFollowing && now.Sub(cmp.Or(l.tip.AnswerTime, l.startTime)) > l.tip.GetDownDelay())
 	if engine.ComputesState(l.identity.Engine) {
@@ -130,7 +133,8 @@ func (l *leader) updatePrefix(now time.Time) error {
 
 func (l *leader) updateReported() {
 	// Without an identity, status is held back until it can name the cause.
-	isReportable := l.isWorking && (l.hasIdentity() || l.identityFailure.Err != nil)
+	hasOutcome := l.hasIdentity() || l.identityFailure.Err != nil
+	isReportable := l.isWorking && hasOutcome
 	if isReportable && l.record.Watermark != l.reported {
 		l.reported = l.record.Watermark
 		l.prefix.Table.SetReported(l.reported.Ledger)

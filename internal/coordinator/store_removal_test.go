@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -16,7 +18,7 @@ func (n *testNode) startPendingRemoval(stores []*fakeStore) {
 	stores[0].addReceipts(listReceipts(5, 5)...)
 	stores[0].start()
 	n.waitForMembers("store-a", "store-b", "store-c")
-	requireNoError(n.T, n.drainStore("store-a"))
+	require.NoError(n.T, n.drainStore("store-a"))
 	setRecordsStuck(true, stores...)
 	upload(listReceipts(5, 5), stores[1:]...)
 	time.Sleep(quietDuration)
@@ -53,7 +55,7 @@ func TestUploadDuringAStoreRemovalIsNotStitched(t *testing.T) {
 			}
 			if test.isCancelled {
 				time.AfterFunc(quietDuration, func() { setRecordsStuck(false, stores...) })
-				requireNoError(t, n.administer(protocol.AdminRequest{CancelDrain: "store-a"}))
+				require.NoError(t, n.administer(protocol.AdminRequest{CancelDrain: "store-a"}))
 				n.waitForWatermark(test.lastLedger)
 				n.waitForMembers("store-a", "store-b", "store-c")
 				return
@@ -87,7 +89,7 @@ func TestPendingRemovalKeepsAStoreThatHasTheLastCopies(t *testing.T) {
 		}
 		upload(listReceipts(0, 0), stores[0])
 		n.waitForWatermark(63)
-		requireNoError(t, n.drainStore("store-a"))
+		require.NoError(t, n.drainStore("store-a"))
 		setRecordsStuck(true, stores...)
 		upload(listReceipts(0, 0), stores[1])
 		time.Sleep(quietDuration) // The removal is proposed.
@@ -115,7 +117,7 @@ func TestRemovedStoreWithTheLastCopiesIsNamedAndRestoresThem(t *testing.T) {
 		}
 		upload(listReceipts(0, 0), stores[0])
 		n.waitForWatermark(63)
-		requireNoError(t, n.drainStore("store-a"))
+		require.NoError(t, n.drainStore("store-a"))
 		upload(listReceipts(0, 0), stores[1])
 		n.waitForMembers("store-b", "store-c")
 		stopStores(stores[0], stores[1])
@@ -146,7 +148,7 @@ func TestDrainKeepsAStoreWhoseCopiesWereLostAgain(t *testing.T) {
 		for _, store := range stores {
 			store.update(func() { store.ignoresCopies = true })
 		}
-		requireNoError(t, n.drainStore("store-a"))
+		require.NoError(t, n.drainStore("store-a"))
 		upload(listReceipts(0, 0), stores[1])
 		time.Sleep(quietDuration)
 		stores[1].wipeDisk()
@@ -169,7 +171,7 @@ func TestDrainedNameIsReusedOnlyByCommand(t *testing.T) {
 		drained.isRecordStuck = true
 		drained.start()
 		n.waitForMembers("store-a", "store-b", "store-c")
-		requireNoError(t, n.drainStore("store-c"))
+		require.NoError(t, n.drainStore("store-c"))
 		n.waitForMembers("store-a", "store-b")
 
 		n.restart()
@@ -190,12 +192,12 @@ func TestDrainedNameIsReusedOnlyByCommand(t *testing.T) {
 func TestStatusListsADrainedStoreWhileItVotes(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, stores := newTestNode(t, 2)
-		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 1}}))
+		require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 1}}))
 		upload(listReceipts(0, 1), stores[0])
 		n.waitForWatermark(127)
 		time.Sleep(lateDuration)
 		stores[0].update(func() { stores[0].isRecordStuck = true })
-		requireNoError(t, n.drainStore("store-b"))
+		require.NoError(t, n.drainStore("store-b"))
 		testutil.WaitUntil(t, "the removal is proposed", func() bool { return !new(stores[1].getRecord()).IsMember("store-b") })
 		time.Sleep(2 * protocol.HeartbeatInterval)
 		status := n.waitForStatus("a status", func(*protocol.Status) bool { return true })

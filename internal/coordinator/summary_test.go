@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -14,7 +16,7 @@ import (
 
 func (n *testNode) getAudit() *protocol.Audit {
 	audit, err := transport.CallLeader[protocol.Empty, protocol.Audit](n.Context(), n.client, protocol.GetAuditProcedure, &protocol.Empty{})
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	return audit
 }
 

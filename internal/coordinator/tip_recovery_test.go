@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -90,7 +92,7 @@ func TestOutdatedStoresAtTheTargetDoNotEndAColdStart(t *testing.T) {
 				n.waitForMembers("store-a", "store-b", "store-c", "store-d", "store-e")
 				n.stopStoresInTurn(outdated...)
 				for _, store := range outdated { // The copy on store-c may have been deleted as a surplus one.
-					requireNoError(t, n.administer(protocol.AdminRequest{DrainStore: store.hello.Name, DiscardsLastCopies: true}))
+					require.NoError(t, n.administer(protocol.AdminRequest{DrainStore: store.hello.Name, DiscardsLastCopies: true}))
 				}
 			}
 			upload(listReceipts(0, 1), current...)

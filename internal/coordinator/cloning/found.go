@@ -33,8 +33,10 @@ type holderAbsence struct {
 func (p *Planner) AddFound(store string, receipts []chain.Receipt) (misfitCount int) {
 	f := &p.found
 	if f.holders == nil {
-		f.holders, f.digests = map[int]map[string]chain.Sequence{}, map[chain.Sequence]chain.Hash{}
-		f.ends, f.absences = map[string]chain.Sequence{}, map[string]*holderAbsence{}
+		f.holders = map[int]map[string]chain.Sequence{}
+		f.digests = map[chain.Sequence]chain.Hash{}
+		f.ends = map[string]chain.Sequence{}
+		f.absences = map[string]*holderAbsence{}
 	}
 	for _, receipt := range receipts {
 		ledgers, index := receipt.Range, p.size.Index(receipt.Range.First)
@@ -49,7 +51,9 @@ func (p *Planner) AddFound(store string, receipts []chain.Receipt) (misfitCount 
 		if f.holders[index] == nil {
 			f.holders[index] = map[string]chain.Sequence{}
 		}
-		f.holders[index][store], f.ends[store], f.end = ledgers.Last, max(f.ends[store], ledgers.Last), max(f.end, ledgers.Last)
+		f.holders[index][store] = ledgers.Last
+		f.ends[store] = max(f.ends[store], ledgers.Last)
+		f.end = max(f.end, ledgers.Last)
 		f.nextCheckLedger = 0
 		delete(f.absences, store)
 		for offset, digest := range receipt.CheckpointDigests {
@@ -66,7 +70,9 @@ func (p *Planner) HasFound() bool { return p.found.end > 0 }
 func (p *Planner) AwaitsHolder(now time.Time) (isAwaited bool) {
 	for _, absence := range p.found.absences {
 		absence.startTime = cmp.Or(absence.startTime, now)
-		isAwaited = isAwaited || absence.end > p.stitched.End.Ledger && now.Sub(absence.startTime) < SourceTimeout
+		if absence.end > p.stitched.End.Ledger && now.Sub(absence.startTime) < SourceTimeout {
+			isAwaited = true
+		}
 	}
 	return isAwaited
 }
@@ -74,7 +80,8 @@ func (p *Planner) AwaitsHolder(now time.Time) (isAwaited bool) {
 // AddFoundDigest records a store's unproven running digest of the ledger of the configured content digest.
 func (p *Planner) AddFoundDigest(digest chain.Hash) {
 	if f := &p.found; p.HasFound() && f.digests[p.contentDigest.Ledger] != digest {
-		f.digests[p.contentDigest.Ledger], f.nextCheckLedger = digest, 0
+		f.digests[p.contentDigest.Ledger] = digest
+		f.nextCheckLedger = 0
 	}
 }
 
@@ -118,7 +125,8 @@ func (f *foundSegments) findHolder(index int, stores []protocol.StoreInfo) (name
 	for offset := range stores {
 		store := &stores[(index+offset)%len(stores)]
 		if held := f.holders[index][store.Name]; store.Connected && held > last {
-			name, last = store.Name, held
+			name = store.Name
+			last = held
 		}
 	}
 	return name, last

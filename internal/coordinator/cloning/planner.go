@@ -83,7 +83,9 @@ func New(size chain.SegmentSize, anchors *trust.Anchors, contentDigest chain.Anc
 
 // SetSources sets the sources that can be cloned, and those that only replay may read.
 func (p *Planner) SetSources(sources, inputOnly []protocol.CloneSource) {
-	p.sources, p.inputOnly, p.end = sources, inputOnly, 0
+	p.sources = sources
+	p.inputOnly = inputOnly
+	p.end = 0
 	for _, source := range sources {
 		p.end = max(p.end, source.End)
 	}
@@ -137,7 +139,8 @@ func (p *Planner) SetSourceTimeout(timeout time.Duration) { p.sourceTimeout = ti
 // SetCoverage records the last ledger that the stores hold from the start of the aligned range with the given index.
 func (p *Planner) SetCoverage(index int, covered chain.Sequence) {
 	p.covered = append(p.covered, make([]chain.Sequence, max(0, index+1-len(p.covered)))...)
-	p.covered[index], p.firstNeeded = covered, min(p.firstNeeded, index)
+	p.covered[index] = covered
+	p.firstNeeded = min(p.firstNeeded, index)
 }
 
 func (p *Planner) getCovered(index int) chain.Sequence {
@@ -168,13 +171,15 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 	if state == nil || state.worker != name {
 		return
 	}
-	state.worker, state.failureTime = "", time.Time{}
+	state.worker = ""
+	state.failureTime = time.Time{}
 	// A source that hangs has used up its timeout by the time the request fails.
 	silentSince := p.workers[name].fetchTime
 	switch {
 	case result.IsStored:
 		p.stored[index] = result.Range.Last
-		*state, p.failingSince = attempt{retryTime: now.Add(reportGrace)}, time.Time{}
+		*state = attempt{retryTime: now.Add(reportGrace)}
+		p.failingSince = time.Time{}
 		return
 	case result.NeedsReplay:
 		p.unprovable[index] = true
@@ -188,7 +193,8 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 	case !result.IsTransient && p.found.remove(index, state.holder):
 		return // another store or source may have it
 	case !result.IsTransient:
-		state.replayTime, state.failureCount = now, state.failureCount+3
+		state.replayTime = now
+		state.failureCount += 3
 	case p.failingSince.IsZero() && state.holder == "":
 		p.failingSince = silentSince
 	}
@@ -261,10 +267,13 @@ func (p *Planner) Plan(
 		if !isAnchored || !state.canStart(now, index == blockingIndex) {
 			continue
 		}
-		if state.worker = free.takeWorker(p.isLarge(index), state.failedWorker); state.worker == "" {
+		state.worker = free.takeWorker(p.isLarge(index), state.failedWorker)
+		if state.worker == "" {
 			continue
 		}
-		state.ledgers, state.holder, p.attempts[index] = request.Range, holder, state
+		state.ledgers = request.Range
+		state.holder = holder
+		p.attempts[index] = state
 		request.PreviousDigest, request.Digests = p.listDigests(request.Range)
 		request.ProofEnd, request.HistoryAnchors = p.getProofEnd(), p.anchors.Select(p.listProofCheckpoints(request.Range))
 		assignments = append(assignments, Assignment{state.worker, request})
@@ -343,11 +352,14 @@ func (p *Planner) chooseRange(index int, end chain.Sequence, stores []protocol.S
 	request = protocol.CloneRequest{Range: p.size.Range(index), Sources: p.sources}
 	last := min(request.Range.Last, p.end)
 	if store, foundLast := p.found.findHolder(index, stores); foundLast >= last && foundLast > p.getCovered(index) {
-		holder, last, request.Sources = store, foundLast, []protocol.CloneSource{{Name: FoundSourceName, Store: store}}
+		holder = store
+		last = foundLast
+		request.Sources = []protocol.CloneSource{{Name: FoundSourceName, Store: store}}
 	}
 	last = min(last, end)
 	// A walk anchors only checkpoints.
-	if request.Hash, isAnchored = p.anchors.GetHash(last); !isAnchored {
+	request.Hash, isAnchored = p.anchors.GetHash(last)
+	if !isAnchored {
 		last = last.LastCheckpoint()
 		request.Hash, isAnchored = p.anchors.GetHash(last)
 	}

@@ -52,16 +52,20 @@ func (p *Planner) ApplyReport(now time.Time, name string, report *protocol.Clone
 		w.activityTime = now
 	}
 	if report.FetchedBytes != w.fetchedBytes || len(report.Running)+len(report.Results) == 0 {
-		w.fetchedBytes, w.fetchTime = report.FetchedBytes, now
+		w.fetchedBytes = report.FetchedBytes
+		w.fetchTime = now
 	}
-	w.coreCount, w.activity = report.Cores, report.Activity
+	w.coreCount = report.Cores
+	w.activity = report.Activity
 	for i := range report.Results {
-		if p.applyResult(now, name, &report.Results[i]); report.Results[i].IsStored {
+		p.applyResult(now, name, &report.Results[i])
+		if report.Results[i].IsStored {
 			w.storedCount++
 		}
 	}
 	if slices.ContainsFunc(report.Results, func(result protocol.CloneResult) bool { return !result.IsTransient }) {
-		w.failureCount, w.retryTime = 0, time.Time{}
+		w.failureCount = 0
+		w.retryTime = time.Time{}
 	} else if len(report.Results) > 0 {
 		w.failureCount, w.retryTime = w.failureCount+1, now.Add(getRetryDelay(w.failureCount, maxWorkerDelay))
 	}
@@ -114,7 +118,8 @@ func (p *Planner) listFreeWorkers(now time.Time) (free freeWorkers) {
 			continue
 		}
 		load := &workerLoad{name: name, limit: w.getRequestLimit(), largeLimit: max(1, w.coreCount/coresPerLargeRequest)}
-		if loads[name] = load; w.failureCount > 0 {
+		loads[name] = load
+		if w.failureCount > 0 {
 			load.limit = min(load.limit, requestsPerCore)
 		}
 		if !now.Before(w.retryTime) {
@@ -127,7 +132,8 @@ func (p *Planner) listFreeWorkers(now time.Time) (free freeWorkers) {
 			state.worker = ""
 			continue
 		}
-		if load.count++; p.isLarge(index) {
+		load.count++
+		if p.isLarge(index) {
 			load.largeCount++
 		}
 	}
@@ -145,7 +151,11 @@ func (f *freeWorkers) takeWorker(isLarge bool, avoided string) string {
 	}
 	var chosen *workerLoad
 	for _, load := range *f {
-		if getShare(load) < 1 && (chosen == nil || chosen.name == avoided || load.name != avoided && getShare(load) < getShare(chosen)) {
+		switch {
+		case getShare(load) >= 1:
+		case chosen == nil, chosen.name == avoided:
+			chosen = load
+		case load.name != avoided && getShare(load) < getShare(chosen):
 			chosen = load
 		}
 	}
@@ -155,7 +165,8 @@ func (f *freeWorkers) takeWorker(isLarge bool, avoided string) string {
 	if isLarge {
 		chosen.largeCount++
 	}
-	if chosen.count++; chosen.count == chosen.limit {
+	chosen.count++
+	if chosen.count == chosen.limit {
 		*f = slices.DeleteFunc(*f, func(load *workerLoad) bool { return load == chosen })
 	}
 	return chosen.name

@@ -166,6 +166,7 @@ func (c *Tracker) GetHalt(reported chain.Sequence) *protocol.Halt {
 	}
 }
 
+// ListProblems returns an error for each of the first listed blocks.
 func (c *Tracker) ListProblems() (problems []protocol.Problem) {
 	for _, block := range c.listedBlocks[:min(len(c.listedBlocks), problemlog.MaxEntries)] {
 		problem := protocol.Problem{Party: protocol.PartyReplay, Message: block.Message, Time: block.Since}

@@ -55,14 +55,10 @@ func newPassphraseFinder(options Options, input Input) *passphraseFinder {
 
 // run searches until it succeeds or ctx ends.
 func (f *passphraseFinder) run(ctx context.Context) {
-	for failureCount := 1; ctx.Err() == nil; failureCount++ {
-		hasEnded := f.runAttempt(ctx)
-		f.options.Changed.Notify()
-		if hasEnded {
-			return
-		}
-		wait.Sleep(ctx, wait.ComputeBackoff(minRetryDelay, passphraseTimeout, failureCount))
-	}
+	wait.Retry(ctx, wait.Exponential(minRetryDelay, passphraseTimeout), func() bool {
+		defer f.options.Changed.Notify()
+		return f.runAttempt(ctx)
+	})
 }
 
 // update gives input to the next attempt, and returns the latest outcome.
@@ -122,19 +118,23 @@ func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.No
 	}
 	var proof *passphraseProof
 	clonedLedger := f.prover.clonedLedger
-	if proof, search.Err = f.prover.findProof(ctx); search.Err != nil {
+	proof, search.Err = f.prover.findProof(ctx)
+	if search.Err != nil {
 		if f.prover.clonedLedger > clonedLedger {
 			search.Since = time.Now() // A clone source is still syncing toward the anchor.
 		}
-		if proof = f.prover.findSignatureProof(ctx); proof != nil {
-			if search.passphrase, _ = f.findCandidate(ctx, proof.matches); search.passphrase != "" {
+		proof = f.prover.findSignatureProof(ctx)
+		if proof != nil {
+			search.passphrase, _ = f.findCandidate(ctx, proof.matches)
+			if search.passphrase != "" {
 				search.Err = nil
 			}
 		}
 		return
 	}
 	var outages []protocol.MirrorAnswer
-	if search.passphrase, outages = f.findCandidate(ctx, proof.matches); search.passphrase == "" {
+	search.passphrase, outages = f.findCandidate(ctx, proof.matches)
+	if search.passphrase == "" {
 		search.IsFinal = len(outages) == 0 && !isNetworkDown
 		search.Err = fmt.Errorf("no mirror's state file names the passphrase that ledger %d of the trusted chain was closed with; "+
 			"set --network-passphrase", proof.ledger)
@@ -154,7 +154,8 @@ func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passp
 	client.SetRelays(f.options.Relays)
 	passphraseContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
-	if passphrase, err = client.GetPassphrase(passphraseContext); err == nil {
+	passphrase, err = client.GetPassphrase(passphraseContext)
+	if err == nil {
 		return passphrase, false, nil
 	}
 	if passphraseContext.Err() != nil && len(f.prover.anchors) > 0 { // The tip is not needed, so a silent endpoint is not asked again.
@@ -186,7 +187,8 @@ func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passp
 		if err != nil {
 			return err
 		}
-		if passphrase = state.NetworkPassphrase; !matches(passphrase) {
+		passphrase = state.NetworkPassphrase
+		if !matches(passphrase) {
 			return errors.New("the state file does not name the passphrase of the trusted chain")
 		}
 		return nil
@@ -206,7 +208,8 @@ func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passp
 	for _, source := range f.prover.cloneSources { // One that ends before the first checkpoint has no state file.
 		manifestContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 		manifest, err := source.GetManifest(manifestContext)
-		if cancel(); err == nil && matches(manifest.Identity.Passphrase) {
+		cancel()
+		if err == nil && matches(manifest.Identity.Passphrase) {
 			return manifest.Identity.Passphrase, nil
 		}
 		if err != nil && classifyManifestError(err) == protocol.AnswerTransient {

@@ -85,7 +85,8 @@ func (p *passphraseProver) findProof(ctx context.Context) (*passphraseProof, err
 	var firstError error
 	for index := 0; p.proof == nil && index < len(p.anchors); index++ {
 		proof, err := p.descendChain(ctx, &p.anchors[index])
-		p.proof, firstError = proof, cmp.Or(firstError, err)
+		p.proof = proof
+		firstError = cmp.Or(firstError, err)
 	}
 	if p.proof == nil {
 		return nil, cmp.Or(firstError, errors.New("no trusted hash or network is configured that could prove it"))
@@ -104,7 +105,8 @@ func (p *passphraseProver) descendChain(ctx context.Context, anchor *chain.Ancho
 		var ledgers []chain.Ledger
 		var err error
 		if len(batch) > 0 {
-			ledgers, batch = batch[0], batch[1:]
+			ledgers = batch[0]
+			batch = batch[1:]
 		}
 		if ledgers == nil || ledgers[len(ledgers)-1].Hash != anchor.Hash {
 			ledgers, err = p.fetchHeaders(ctx, anchor.Ledger, anchor)
@@ -228,7 +230,8 @@ func (p *passphraseProver) readClonedProof(ctx context.Context, anchor *chain.An
 		if err != nil {
 			continue
 		}
-		if p.clonedLedger = max(p.clonedLedger, manifest.End.Ledger); manifest.End.Ledger < anchor.Ledger {
+		p.clonedLedger = max(p.clonedLedger, manifest.End.Ledger)
+		if manifest.End.Ledger < anchor.Ledger {
 			continue
 		}
 		size := manifest.Identity.SegmentSize
@@ -276,8 +279,10 @@ func descendLedger(stored *chain.Ledger, anchor *chain.Anchor) (proof *passphras
 	if err != nil || ledger.Sequence != anchor.Ledger || ledger.Hash != anchor.Hash {
 		return nil, false
 	}
-	ledger.Transactions, ledger.Results = stored.Transactions, stored.Results
-	if proof = newPassphraseProof(&ledger); proof == nil {
+	ledger.Transactions = stored.Transactions
+	ledger.Results = stored.Results
+	proof = newPassphraseProof(&ledger)
+	if proof == nil {
 		*anchor = chain.Anchor{Ledger: ledger.Sequence - 1, Hash: ledger.PreviousHash}
 	}
 	return proof, proof == nil

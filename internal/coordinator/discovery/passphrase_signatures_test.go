@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -22,7 +24,7 @@ var testSigningKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 // signEnvelope returns the signature of testSigningKey for passphrase, and the hash that it covers.
 func signEnvelope(t *testing.T, envelope xdr.TransactionEnvelope, passphrase string) ([]xdr.DecoratedSignature, [32]byte) {
 	hash, err := network.HashTransactionInEnvelope(envelope, passphrase)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return []xdr.DecoratedSignature{{Hint: getSignatureHint([32]byte(testSigningKey[ed25519.SeedSize:])), Signature: ed25519.Sign(testSigningKey, hash[:])}}, hash
 }
 
@@ -30,14 +32,14 @@ func signEnvelope(t *testing.T, envelope xdr.TransactionEnvelope, passphrase str
 func newSignedLedgers(t *testing.T, previousVersion uint32, envelopes []xdr.TransactionEnvelope) (ledgers []chain.Ledger) {
 	for index, version := range []uint32{previousVersion, max(previousVersion, 8)} {
 		header, err := xdr.LedgerHeaderHistoryEntry{Header: xdr.LedgerHeader{LedgerVersion: xdr.Uint32(version), LedgerSeq: xdr.Uint32(64 + index)}}.MarshalBinary()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		hash := sha256.Sum256(header[sha256.Size : len(header)-4])
 		copy(header, hash[:])
 		ledgers = append(ledgers, chain.Ledger{Sequence: chain.Sequence(64 + index), Header: header})
 	}
 	var err error
 	ledgers[1].Transactions, err = xdr.TransactionHistoryEntry{LedgerSeq: 65, TxSet: xdr.TransactionSet{Txs: envelopes}}.MarshalBinary()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return ledgers
 }
 

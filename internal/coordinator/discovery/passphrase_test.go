@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
@@ -24,17 +26,10 @@ func newTestFinder(t testing.TB, source *generatortest.Chain, handler http.Handl
 	server := bubble.StartServer(t, handler)
 	settings := protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{{URL: server.URL}}, TransientTimeout: 5 * time.Minute}
 	pool, err := mirror.NewPool(mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	options := Options{Pool: pool, TrustedHashes: []chain.Anchor{{Ledger: 1023, Hash: source.Manifest.TipHash}}}
 	return newPassphraseFinder(options, Input{Settings: settings})
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestPassphraseIsProvenByAnAnchoredLedger(t *testing.T) {

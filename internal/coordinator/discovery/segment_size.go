@@ -128,21 +128,23 @@ func (s *backupSizeSearch) fetchSegmentSize(ctx context.Context, urls []string) 
 		}
 		answerIndex := s.addSource(source.String())
 		group.Go(func() {
-			for failureCount := 1; ; failureCount++ {
+			hasWarned := false
+			wait.Retry(ctx, wait.Exponential(minRetryDelay, silenceDelay), func() bool {
 				manifest, err := source.GetManifest(ctx)
 				if err == nil {
 					sizes[index] = manifest.Identity.SegmentSize
 					cancel()
 				}
 				if ctx.Err() != nil {
-					return
+					return true
 				}
 				s.recordFailure(answerIndex, err)
-				if failureCount == 1 {
+				if !hasWarned {
+					hasWarned = true
 					slog.Warn("waiting for the segment size of a clone source", "source", source.String(), "error", err)
 				}
-				wait.Sleep(ctx, wait.ComputeBackoff(minRetryDelay, silenceDelay, failureCount))
-			}
+				return false
+			})
 		})
 	}
 	group.Wait()

@@ -55,11 +55,22 @@ func (p *planner) hasSpareSpace(store *Store) bool {
 	return store.FreeBytes >= pendingBytes+(store.StoredBytes+pendingBytes)/4
 }
 
+// canReceiveMoves reports whether s has space, and a disk and a link that work.
+func (s *Store) canReceiveMoves() bool {
+	if s.HasFailingDisk || s.HasSlowDisk {
+		return false
+	}
+	if s.isInaccessible {
+		return false
+	}
+	return s.isWritable() && s.hasSpace()
+}
+
 // updateReceivers records which stores may receive a segment that has all its replicas.
 func (p *planner) updateReceivers() {
 	var storedBytes, fullCount uint64
 	for _, store := range p.stores {
-		isReceiver := store.isWritable() && store.hasSpace() && !store.isInaccessible && !store.HasFailingDisk && !store.HasSlowDisk
+		isReceiver := store.canReceiveMoves()
 		if isReceiver && !store.isReceiver {
 			p.unsettled.AddRange(0, uint64(len(p.ranges)))
 		}
@@ -198,7 +209,8 @@ func (p *planner) isUnbalanced(groups []*group) bool {
 		share := count - excesses[store]
 		low, high := max(share/4-0.99, share*3/4-balanceSlack), share*5/4+balanceSlack
 		if p.isSyncing {
-			low, high = share/2-balanceSlack, 2*share+balanceSlack
+			low = share/2 - balanceSlack
+			high = 2*share + balanceSlack
 		}
 		if count < low || count > high {
 			return true
@@ -219,8 +231,14 @@ func (p *planner) isWorthMoving(source, target *group, load float64) bool {
 	if slices.ContainsFunc(source.stores, func(store *Store) bool { return !store.hasSpace() && !target.hasStore(store) }) {
 		return true
 	}
+	if !p.balancer.isActive {
+		return false
+	}
 	sourceExcess, targetExcess := p.computeExcess(source), p.computeExcess(target)
-	return p.balancer.isActive && sourceExcess > 0 && targetExcess < 0 && sourceExcess-targetExcess > 1.01*max(1, load/p.meanLoad)
+	if sourceExcess <= 0 || targetExcess >= 0 {
+		return false
+	}
+	return sourceExcess-targetExcess > 1.01*max(1, load/p.meanLoad)
 }
 
 // listTargets returns the groups to which segments of source should move. Those that need the fewest copies exclude the others.
@@ -284,10 +302,17 @@ func (p *planner) balanceGroups() {
 	}
 }
 
+func (p *planner) canStartMove(index int, segment *Segment) bool {
+	// An earlier move must have ended with its deletion.
+	if !segment.isPlaced() || segment.countCopies().replicated != p.replicas {
+		return false
+	}
+	return p.mayMove(segment) && p.isUploaded(index, segment)
+}
+
 // moveSegment starts to move segment to the emptiest of targets that can copy it at once.
 func (p *planner) moveSegment(index int, segment *Segment, targets []*group) {
-	// An earlier move must have ended with its deletion.
-	if !segment.isPlaced() || segment.countCopies().replicated != p.replicas || !p.mayMove(segment) || !p.isUploaded(index, segment) {
+	if !p.canStartMove(index, segment) {
 		p.balancer.idleCount = 0 // It can move later, so the balancing has not ended.
 		return
 	}

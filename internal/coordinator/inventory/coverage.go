@@ -84,7 +84,10 @@ func (t *Table) FindStitchableChain(index int, watermark chain.Sequence) []*Segm
 // IsStitchable applies the requirement Durable above watermark and Readable up to it.
 // The segments up to it were durable once, and a replica may be on an Unknown store.
 func (t *Table) IsStitchable(segment *Segment, watermark chain.Sequence) bool {
-	return t.meetsRequirement(segment, Durable) || segment.Range.Last <= watermark && t.meetsRequirement(segment, Readable)
+	if t.meetsRequirement(segment, Durable) {
+		return true
+	}
+	return segment.Range.Last <= watermark && t.meetsRequirement(segment, Readable)
 }
 
 // FindMatchingChain is FindChain for the segments that isEligible accepts.

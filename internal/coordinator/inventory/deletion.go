@@ -118,10 +118,19 @@ func (p *planner) deleteSuperseded(index int) (waiting []*Segment) {
 	isReported := p.size.Range(index).First <= p.watermark
 	isStitched := isReported || slices.ContainsFunc(segments, func(segment *Segment) bool { return segment.IsStitched })
 	kept := slices.Clone(p.FindMatchingChain(index, func(segment *Segment) bool {
-		return p.meetsRequirement(segment, Replicated) && (segment.IsStitched || !isStitched) && (segment.Range.Last <= p.reported || !isReported)
+		if isStitched && !segment.IsStitched {
+			return false
+		}
+		if isReported && segment.Range.Last > p.reported {
+			return false
+		}
+		return p.meetsRequirement(segment, Replicated)
 	}))
 	superseded := slices.DeleteFunc(slices.Clone(segments), func(segment *Segment) bool {
-		return len(kept) == 0 || segment.Range.Last > kept[len(kept)-1].Range.Last || slices.Contains(kept, segment) || p.size.IsFull(segment.Range)
+		if len(kept) == 0 || segment.Range.Last > kept[len(kept)-1].Range.Last {
+			return true // The kept segments do not cover it.
+		}
+		return slices.Contains(kept, segment) || p.size.IsFull(segment.Range)
 	})
 	replacements := slices.DeleteFunc(kept, func(replacement *Segment) bool {
 		return !slices.ContainsFunc(superseded, func(segment *Segment) bool {

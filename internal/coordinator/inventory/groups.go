@@ -200,7 +200,7 @@ func (t *Table) rebuildGroups() {
 	for index, segments := range t.ranges {
 		for _, segment := range segments {
 			// The shares have changed, so a segment whose copies have not begun chooses again.
-			if g := segment.group; g != nil && (g.stores == nil || !segment.isPlaced() && !g.isCopying(segment)) {
+			if segment.mustChooseGroup() {
 				t.setGroup(segment, nil)
 				segment.hasLostGroup = true
 			}
@@ -297,4 +297,15 @@ func (s *Store) sharesZone(others []*Store) bool {
 // areInOneZone reports whether the loss of one zone would take all of stores.
 func areInOneZone(stores []*Store) bool {
 	return len(stores) > 0 && stores[0].Zone != "" && !slices.ContainsFunc(stores, func(s *Store) bool { return s.Zone != stores[0].Zone })
+}
+
+// mustChooseGroup reports whether s has a group that no longer exists, or to which no copy has begun.
+func (s *Segment) mustChooseGroup() bool {
+	if s.group == nil {
+		return false
+	}
+	if s.group.stores == nil {
+		return true
+	}
+	return !s.isPlaced() && !s.group.isCopying(s)
 }

@@ -11,7 +11,8 @@ import (
 // a mark, since the leader cannot stitch a segment again while an earlier one is unavailable.
 func (t *Table) SetMarked(store *Store, ledgers chain.Range, isMarked bool) {
 	segment := t.GetSegment(ledgers)
-	if segment.IsMarked = segment.IsMarked || isMarked; !isMarked && !slices.Contains(segment.unmarked, store) {
+	segment.IsMarked = segment.IsMarked || isMarked
+	if !isMarked && !slices.Contains(segment.unmarked, store) {
 		segment.unmarked = append(segment.unmarked, store)
 	}
 	if segment.IsStitched {

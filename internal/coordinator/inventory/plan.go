@@ -124,7 +124,8 @@ func (p *planner) planRange(index int) bool {
 		case slices.Contains(superseded, segment):
 		case counts.replicated >= p.replicas:
 			settled = p.placeSegment(index, segment, counts.replicated) && settled
-		case counts.retained < p.replicas && counts.readable > 0 && segment.Range.Last > p.reservedThrough && p.hasTarget(segment):
+		case counts.retained >= p.replicas, counts.readable == 0: // It needs no copy, or has no source for one.
+		case segment.Range.Last > p.reservedThrough && p.hasTarget(segment):
 			settled = false
 			if p.isUploaded(index, segment) {
 				p.planCopies(segment, p.replicas-counts.retained)
@@ -140,7 +141,10 @@ func (p *planner) placeSegment(index int, segment *Segment, copyCount int) bool 
 	if isMoving := p.planMove(index, segment); isMoving {
 		return false
 	}
-	return copyCount == p.replicas || p.keepsSurplus || p.deleteSurplus(segment)
+	if copyCount == p.replicas || p.keepsSurplus {
+		return true
+	}
+	return p.deleteSurplus(segment)
 }
 
 // isUploaded reports whether no more copies of segment are expected from its worker.

@@ -14,7 +14,8 @@ func (t *Table) EstimateReplicas(watermark chain.Sequence) int {
 		}
 	}
 	for copyCount, count := len(t.stores), 0; copyCount > 0 && totalCount > 0; copyCount-- {
-		if count += segmentCounts[copyCount]; 4*count >= totalCount {
+		count += segmentCounts[copyCount]
+		if 4*count >= totalCount {
 			return copyCount
 		}
 	}

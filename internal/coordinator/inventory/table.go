@@ -190,7 +190,9 @@ func (t *Table) RemoveStore(store *Store) {
 // SetCondition sets the condition of store.
 func (t *Table) SetCondition(store *Store, condition Condition) {
 	if store.Condition != condition {
-		store.Condition, store.isOverdue, store.failures = condition, false, copyFailures{}
+		store.Condition = condition
+		store.isOverdue = false
+		store.failures = copyFailures{}
 		store.hasConnected = store.hasConnected || condition == Connected
 		clear(store.copies)
 		clear(store.verifications)
@@ -212,7 +214,8 @@ func (t *Table) SetUsage(store *Store, draining, diskFull bool) {
 		t.drainsToVerify.Or(&store.indexes)
 	}
 	if store.Draining != draining || store.DiskFull != diskFull {
-		store.Draining, store.DiskFull = draining, diskFull
+		store.Draining = draining
+		store.DiskFull = diskFull
 		t.markStore(store)
 	}
 }
@@ -301,7 +304,8 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	}
 	delete(store.copies, ledgers)
 	if !slices.Contains(segment.holders, store) {
-		segment.holders, segment.failures = append(segment.holders, store), nil
+		segment.holders = append(segment.holders, store)
+		segment.failures = nil
 		store.SegmentCount++
 		store.indexes.AddInt(index)
 		if t.size.IsFull(ledgers) {

@@ -88,6 +88,7 @@ func (m *Monitor) SetStitchedLedger(ledger chain.Sequence) {
 // ForgetTip states that the tip of the view is of another chain.
 func (m *Monitor) ForgetTip() { m.isTipRefuted.Store(true) }
 
+// GetView returns the result of the polls so far.
 func (m *Monitor) GetView() View {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -97,21 +98,27 @@ func (m *Monitor) GetView() View {
 func (m *Monitor) poll(parent context.Context, view *View, checksHealth bool) {
 	ctx, cancel := context.WithTimeout(parent, evidenceLifetime/2)
 	defer cancel()
-	if view.WasPolled = true; m.isTipRefuted.Swap(false) {
-		view.Latest, view.Checkpoint, view.AnswerTime = chain.Anchor{}, chain.Anchor{}, time.Time{}
+	view.WasPolled = true
+	if m.isTipRefuted.Swap(false) {
+		view.Latest = chain.Anchor{}
+		view.Checkpoint = chain.Anchor{}
+		view.AnswerTime = time.Time{}
 	}
 	latest, checkpoint, err := m.Client.FetchTip(ctx, view.Checkpoint.Ledger)
 	if err != nil && view.Err == nil && parent.Err() == nil {
 		view.errorTime = time.Now()
 		slog.Warn("the network endpoint failed", "error", err)
 	}
-	if view.Err = err; latest.Ledger == 0 {
+	view.Err = err
+	if latest.Ledger == 0 {
 		return
 	}
-	if view.AnswerTime = time.Now(); latest.Ledger > view.Latest.Ledger && view.Latest.Ledger > 0 {
+	view.AnswerTime = time.Now()
+	if latest.Ledger > view.Latest.Ledger && view.Latest.Ledger > 0 {
 		view.AdvanceTime = view.AnswerTime
 	}
-	if view.AnsweredLedger = max(latest.Ledger, m.Client.GetLatestSeen()); latest.Ledger >= view.Latest.Ledger {
+	view.AnsweredLedger = max(latest.Ledger, m.Client.GetLatestSeen())
+	if latest.Ledger >= view.Latest.Ledger {
 		view.Latest = latest
 	}
 	if checkpoint.Ledger > 0 {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/coordinator/chaintest"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/chain"
@@ -49,9 +51,7 @@ func TestForeignCheckpointThatTheNetworkHasPassedIsCorrected(t *testing.T) {
 	}))
 	defer server.Close()
 	client, err := tip.NewClient(server.URL)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer client.Close()
 	monitor, view := &Monitor{Client: client}, View{Latest: chaintest.NewFalseAnchor(576), Checkpoint: chaintest.NewFalseAnchor(575)}
 	for _, expected := range []chain.Anchor{chaintest.NewTrueAnchor(575), chaintest.NewTrueAnchor(639)} {
@@ -72,9 +72,7 @@ func TestFailingEndpointKeepsItsLastAnswer(t *testing.T) {
 	lagging := httptest.NewServer(chaintest.NewTipHandler(chaintest.Identity.Passphrase, &latest))
 	defer lagging.Close()
 	client, err := tip.NewClient(current.URL, lagging.URL)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	monitor, view := &Monitor{Client: client}, View{}
 	testutil.WaitUntil(t, "the current endpoint has answered", func() bool {
 		monitor.poll(t.Context(), &view, false)

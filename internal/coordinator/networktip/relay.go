@@ -19,6 +19,7 @@ type Relays struct {
 	endpointTransport *http.Transport
 }
 
+// NewRelays returns a relay for the coordinator at each of addresses.
 func NewRelays(credentials *transport.Credentials, addresses []string) *Relays {
 	r := &Relays{peerClient: transport.NewCallClient(credentials), endpointTransport: httpclient.NewTransport()}
 	for _, address := range addresses {
@@ -38,12 +39,14 @@ func (r *Relays) newClient(urls []string) (*tip.Client, error) {
 	return client, err
 }
 
+// RegisterHandler makes this coordinator a relay for the others.
 func (r *Relays) RegisterHandler(mux *http.ServeMux) {
 	transport.HandleCall(mux, relayProcedure, func(ctx context.Context, request *tip.RelayRequest) (*tip.RelayReply, error) {
 		return tip.SendRelayed(ctx, r.endpointTransport, request)
 	})
 }
 
+// CloseConnections closes the idle connections to the coordinators and the endpoints.
 func (r *Relays) CloseConnections() {
 	r.peerClient.CloseIdleConnections()
 	r.endpointTransport.CloseIdleConnections()

@@ -21,7 +21,8 @@ func (w *Withdrawal) ApplyView(view *View, isBelow bool) bool {
 	case !isBelow || view.Unhealthy != nil:
 		*w = Withdrawal{}
 	case w.startTime.IsZero():
-		w.startTime, w.startLedger = view.AnswerTime, view.AnsweredLedger
+		w.startTime = view.AnswerTime
+		w.startLedger = view.AnsweredLedger
 	default:
 		w.startLedger = min(w.startLedger, view.AnsweredLedger)
 		return view.AnswerTime.Sub(w.startTime) > evidenceLifetime && view.AnsweredLedger > w.startLedger

@@ -85,6 +85,7 @@ func getEndpointName(url string) string {
 	return client.String()
 }
 
+// Describe returns the part of settings that status shows.
 func Describe(settings *protocol.NodeSettings, storeCount int) protocol.SettingsStatus {
 	return protocol.SettingsStatus{
 		Stores: storeCount, TransientTimeoutSeconds: settings.TransientTimeout.Seconds(),

@@ -52,10 +52,12 @@ func Seed(record *protocol.Record, options *Configuration) protocol.NodeSettings
 	return seeded
 }
 
+// GetDefaultReplicas returns 2, or 1 if record has fewer active stores.
 func GetDefaultReplicas(record *protocol.Record) int {
 	return min(2, max(1, CountActiveStores(record)))
 }
 
+// CountActiveStores returns the number of stores in record that are neither draining nor removed.
 func CountActiveStores(record *protocol.Record) (count int) {
 	for _, store := range record.Stores {
 		if store.State == protocol.MemberActive {

@@ -49,7 +49,8 @@ func setSource(settings, configured *protocol.NodeSettings, config protocol.Mirr
 		return err
 	}
 	if index >= 0 && mirror.IsName(config.URL) {
-		if config.IsCloneSource = known[index].IsCloneSource; isUnchecked || mirror.IsCapChange(config) {
+		config.IsCloneSource = known[index].IsCloneSource
+		if isUnchecked || mirror.IsCapChange(config) {
 			config.URL = known[index].URL
 		}
 	}
@@ -57,7 +58,8 @@ func setSource(settings, configured *protocol.NodeSettings, config protocol.Mirr
 		if index < 0 {
 			return fmt.Errorf("%s has a hidden path and is not a mirror of this node; give the full URL", name)
 		}
-		config.URL, config.IsCloneSource = known[index].URL, known[index].IsCloneSource
+		config.URL = known[index].URL
+		config.IsCloneSource = known[index].IsCloneSource
 	}
 	config.IsAdded = true
 	settings.Mirrors = append(WithoutMirror(settings.Mirrors, name), config)
@@ -109,7 +111,10 @@ func checkRestoredMetaSource(source, requested protocol.MirrorConfig) error {
 // A halted node may drop it, since the source may be the cause of the halt.
 func CheckMetaSourceRemains(engineName string, isHalted bool, previous, next *protocol.NodeSettings) error {
 	sources := previous.MetaSources
-	if engine.RequiresMetaSource(engineName) && !isHalted && len(sources) > 0 && len(next.MetaSources) == 0 {
+	if isHalted || !engine.RequiresMetaSource(engineName) {
+		return nil
+	}
+	if len(sources) > 0 && len(next.MetaSources) == 0 {
 		return fmt.Errorf("%s is the only meta source, and the engine %s requires one; "+
 			"replace it in meta_source, and run 'ledgersync settings apply'", datalake.GetName(sources[0].URL), engineName)
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/wire/protocol"
 )
@@ -22,9 +24,7 @@ func TestChangingCapsByNameKeepsTheCredentials(t *testing.T) {
 		}}
 		request := &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: GetMirrorName(url) + "/", MaxConcurrency: 8}}
 		settings, err := changeTestSettings(Seed(new(protocol.Record), &options), request, 1)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		expected := []protocol.MirrorConfig{{URL: url, MaxConcurrency: 8, IsAdded: true}}
 		if actual := settings.Mirrors; !slices.Equal(expected, actual) {
 			t.Errorf("expected %+v, actual %+v", expected, actual)
@@ -62,9 +62,7 @@ func TestLastArchiveBesideABackupIsNotRemoved(t *testing.T) {
 
 func TestHaltedNodeMayDropItsLastMetaSource(t *testing.T) {
 	previous := protocol.NodeSettings{MetaSources: []protocol.MirrorConfig{{URL: "https://lake.example"}}}
-	if err := CheckMetaSourceRemains(engine.NameMeta, true, &previous, &protocol.NodeSettings{}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, CheckMetaSourceRemains(engine.NameMeta, true, &previous, &protocol.NodeSettings{}))
 }
 
 func TestAddingAURLWithoutCapsRemovesTheCredentials(t *testing.T) {
@@ -75,9 +73,7 @@ func TestAddingAURLWithoutCapsRemovesTheCredentials(t *testing.T) {
 			&protocol.AdminRequest{SetMirror: &expected[0]},
 			1,
 		)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if actual := settings.Mirrors; !slices.Equal(expected, actual) {
 			t.Errorf("expected %+v, actual %+v", expected, actual)
 		}
@@ -100,14 +96,10 @@ func TestMirrorIsRemovedAndRestoredByItsHiddenName(t *testing.T) {
 	expected := []protocol.MirrorConfig{{URL: "https://a.example/first"}, {URL: "https://a.example/second", IsAdded: true}}
 	configured, name := &protocol.NodeSettings{Mirrors: expected}, GetMirrorName(expected[1].URL)
 	settings, err := Change(*configured, configured, &protocol.AdminRequest{RemoveMirror: name}, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	remaining := settings.Mirrors
 	settings, err = Change(settings, configured, &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: name}}, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if actual := settings.Mirrors; !slices.Equal(expected[:1], remaining) || !slices.Equal(expected, actual) {
 		t.Errorf("expected the first and then all of %+v, actual %+v and %+v", expected, remaining, actual)
 	}
@@ -120,9 +112,7 @@ func TestLastMirrorIsNotRemovedAsAMetaSource(t *testing.T) {
 		&protocol.AdminRequest{RemoveMirror: sources[0].URL},
 		1,
 	)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if !slices.Equal(sources[1:], settings.Mirrors) || !slices.Equal(sources[1:], settings.MetaSources) {
 		t.Errorf("expected only the second source of each kind, actual %+v", settings)
 	}
@@ -137,16 +127,12 @@ func TestAddingARemovedMetaSourceRestoresIt(t *testing.T) {
 		Mirrors: []protocol.MirrorConfig{{URL: "https://archive.example"}}, MetaSources: []protocol.MirrorConfig{lake},
 	}}
 	settings, err := changeTestSettings(Seed(new(protocol.Record), &options), &protocol.AdminRequest{RemoveMirror: lake.URL}, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if messages := ListIgnoredKeys(&settings, &options); len(messages) != 1 {
 		t.Errorf("expected a message about the removed source, actual %q", messages)
 	}
 	settings, err = Change(settings, &options.NodeSettings, &protocol.AdminRequest{SetMirror: &lake}, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if len(settings.MetaSources) != 1 || len(settings.Mirrors) != 1 {
 		t.Errorf("expected one mirror and one meta source, actual %+v", settings)
 	}
@@ -170,7 +156,5 @@ func TestMirrorIsRemovedFromOversizedSettings(t *testing.T) {
 		settings.Mirrors = append(settings.Mirrors, protocol.MirrorConfig{URL: url})
 	}
 	_, err := changeTestSettings(settings, &protocol.AdminRequest{RemoveMirror: settings.Mirrors[0].URL}, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 }

@@ -22,7 +22,9 @@ func ListZones(status *protocol.Status, voterZones []string, confinedCounts map[
 	for _, store := range status.Stores {
 		isMember := store.Connected && !store.Waiting
 		count(storeCounts, store.Zone, isMember)
-		count(writableCounts, store.Zone, isMember && !store.Draining && !store.DiskFull && !store.DiskBlocked)
+		isActive := isMember && !store.Draining
+		refusesWrites := store.DiskFull || store.DiskBlocked
+		count(writableCounts, store.Zone, isActive && !refusesWrites)
 	}
 	for _, coordinator := range status.Coordinators {
 		count(coordinatorCounts, coordinator.Zone, coordinator.Connected)

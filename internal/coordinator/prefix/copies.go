@@ -56,32 +56,48 @@ func (p *Prefix) ApplyChanges(
 // stitched receipts. Those have no digest within a checkpoint, so it is also true after one of that store's foreignMarks.
 func (p *Prefix) isForeignShortSegment(receipt *chain.Receipt, foreignMarks []chain.Range) bool {
 	ledgers, stitched := receipt.Range, p.Stitcher.GetProvenReceipts()
-	if known := p.Table.GetSegment(ledgers); p.Size.IsFull(ledgers) || known != nil && known.IsStitched && known.Receipt.Equal(receipt) {
+	if p.Size.IsFull(ledgers) {
+		return false
+	}
+	if known := p.Table.GetSegment(ledgers); known != nil && known.IsStitched && known.Receipt.Equal(receipt) {
 		return false
 	}
 	index := p.Size.Index(ledgers.First)
 	aligned := p.Size.Range(index)
-	if ledgers.First == aligned.First && index > 0 && index <= len(stitched) && receipt.Start != stitched[index-1].End {
+	hasPrevious := index > 0 && index <= len(stitched)
+	if ledgers.First == aligned.First && hasPrevious && receipt.Start != stitched[index-1].End {
 		return true
 	}
+	if index < len(stitched) && hasOtherDigest(receipt, stitched[index], aligned) {
+		return true
+	}
+	return slices.ContainsFunc(foreignMarks, func(foreign chain.Range) bool { return foreign.Last < ledgers.First })
+}
+
+// hasOtherDigest reports whether receipt contradicts full, the receipt of aligned, at a checkpoint.
+func hasOtherDigest(receipt, full *chain.Receipt, aligned chain.Range) bool {
 	for offset, digest := range receipt.CheckpointDigests {
-		if ledger := receipt.GetDigestLedger(offset); index < len(stitched) && ledger.IsCheckpoint() && aligned.Contains(ledger) &&
-			stitched[index].CheckpointDigests[ledger.CheckpointIndex()-aligned.First.CheckpointIndex()] != digest {
+		ledger := receipt.GetDigestLedger(offset)
+		if !ledger.IsCheckpoint() || !aligned.Contains(ledger) {
+			continue
+		}
+		if full.CheckpointDigests[ledger.CheckpointIndex()-aligned.First.CheckpointIndex()] != digest {
 			return true
 		}
 	}
-	return slices.ContainsFunc(foreignMarks, func(foreign chain.Range) bool { return foreign.Last < ledgers.First })
+	return false
 }
 
 // addCopy records the segment of change. Of two contents for its range, a marked one replaces one that nothing vouches for.
 func (p *Prefix) addCopy(now time.Time, store *inventory.Store, change protocol.SegmentChange) {
 	receipt := change.Receipt
-	if other := p.Table.GetSegment(receipt.Range); change.IsMarked && other != nil && !isKnownStitched(other) &&
-		!other.Receipt.Equal(receipt) {
+	other := p.Table.GetSegment(receipt.Range)
+	isOtherUnproven := other != nil && !isKnownStitched(other)
+	if change.IsMarked && isOtherUnproven && !other.Receipt.Equal(receipt) {
 		p.ResolveConflict(now, store.Name, receipt.Range)
 		p.Table.DeleteSegment(receipt.Range)
 	}
-	if !p.Table.AddCopy(now, store, receipt.Range, receipt) {
+	if isAdded := p.Table.AddCopy(now, store, receipt.Range, receipt); !isAdded {
 		p.Table.DeleteCopy(store, receipt.Range)
 		p.ResolveConflict(now, store.Name, receipt.Range)
 		return
@@ -97,7 +113,8 @@ func (p *Prefix) addCopy(now time.Time, store *inventory.Store, change protocol.
 func (p *Prefix) setAsideUnknown(now time.Time, index int) {
 	if len(p.Table.SetAsideUnknown(index, p.GetStitchedLedger())) > 0 {
 		p.problems.Add(now, protocol.Problem{
-			Party: protocol.PartyLocalDisk, Message: "a store has segment files above the watermark that it has no record of receiving; they move to its directory found/",
+			Party:   protocol.PartyLocalDisk,
+			Message: "a store has segment files above the watermark that it has no record of receiving; they move to its directory found/",
 		}, problemlog.IsAlwaysResolved)
 	}
 }
@@ -106,7 +123,8 @@ func (p *Prefix) setAsideUnknown(now time.Time, index int) {
 // stands. Otherwise neither is trusted, and the range is replayed again.
 func (p *Prefix) ResolveConflict(now time.Time, source string, ledgers chain.Range) {
 	p.Clones.RejectRange(ledgers)
-	message := fmt.Sprintf("two different contents exist for segment %s; the stitched one is kept. Meta sources can differ in what no hash covers", ledgers)
+	message := fmt.Sprintf("two different contents exist for segment %s; the stitched one is kept. "+
+		"Meta sources can differ in what no hash covers", ledgers)
 	// A short segment outside every stitched path would otherwise block the upload of the stitched content.
 	held := p.Table.GetSegment(ledgers)
 	isUnproven := held != nil && !isKnownStitched(held) && !p.Size.IsFull(ledgers)

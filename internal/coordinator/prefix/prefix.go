@@ -88,7 +88,8 @@ func (p *Prefix) RaiseFloor(watermark chain.Watermark) error {
 	if err := p.Anchors.Check(chain.Anchor{Ledger: watermark.Ledger, Hash: watermark.Boundary.HeaderHash}); err != nil {
 		return fmt.Errorf("the stores hold another chain: %w", err)
 	}
-	p.Floor, p.IsStitchingDue = watermark, true
+	p.Floor = watermark
+	p.IsStitchingDue = true
 	p.Stitcher.SetFloor(watermark)
 	for index := range p.Size.Index(watermark.Ledger) + 1 {
 		p.updateAvailability(index)
@@ -136,25 +137,30 @@ func (p *Prefix) StitchSegments(now time.Time, replays *scheduler.Scheduler) err
 		}
 		covered, isFull := p.Table.GetAwaitedCoverage(int(index), p.GetStitchedLedger())
 		replays.SetCoverage(int(index), covered, isFull)
-		if p.Clones.SetCoverage(int(index), covered); covered < p.Size.Range(int(index)).Last {
+		p.Clones.SetCoverage(int(index), covered)
+		if covered < p.Size.Range(int(index)).Last {
 			delete(p.rowChecks.byIndex, int(index)+1) // Its replacement may have another state file.
 		}
 		p.updateAvailability(int(index))
 		p.ReplicatedLedger = min(p.ReplicatedLedger, p.Size.Range(int(index)).First-1)
 	}
-	isDue := len(changed) > 0 || p.IsStitchingDue || p.rowChecks.hasResults || p.ledgerReads.hasResults
+	hasResults := p.rowChecks.hasResults || p.ledgerReads.hasResults
+	isDue := len(changed) > 0 || p.IsStitchingDue || hasResults
 	p.IsStitchingDue, p.rowChecks.hasResults, p.ledgerReads.hasResults = false, false, false
 	// The ledgers up to the floor are reported, so status must not wait for further steps to stitch them again.
 	endIndex := p.Size.Index(p.GetStitchedLedger()) + maxStitchedRanges
-	for p.compareCompleted(now); isDue; p.compareCompleted(now) {
+	p.compareCompleted(now)
+	for isDue {
 		if len(p.Stitcher.GetReceipts()) >= endIndex {
 			p.IsStitchingDue = true
 			break
 		}
 		var err error
-		if isDue, err = p.extendPrefix(now); err != nil {
+		isDue, err = p.extendPrefix(now)
+		if err != nil {
 			return err
 		}
+		p.compareCompleted(now)
 	}
 	p.advanceFloor()
 	p.advanceReplicatedLedger()

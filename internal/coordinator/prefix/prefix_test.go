@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/coordinator/chaintest"
 	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/coordinator/problemlog"
@@ -18,9 +20,7 @@ import (
 func newTestPrefix(t *testing.T, size chain.SegmentSize) *Prefix {
 	t.Helper()
 	p, err := New(Options{Size: size, HasMeta: true, Problems: new(problemlog.Log)})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return p
 }
 
@@ -33,9 +33,7 @@ func (p *Prefix) addSegments(t *testing.T, name string, changes ...protocol.Segm
 	store := p.Table.AddStore(protocol.Member{Name: name})
 	p.Table.SetCondition(store, inventory.Connected)
 	p.ApplyChanges(time.Now(), store, nil, changes)
-	if err := p.StitchSegments(time.Now(), p.newScheduler()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, p.StitchSegments(time.Now(), p.newScheduler()))
 }
 
 func TestTrustedHashesOfASegmentAreReadInBoundedBatches(t *testing.T) {
@@ -82,13 +80,9 @@ func TestNewLeaderDoesNotPassSegmentsThatOnlyTheReceiptsHave(t *testing.T) {
 	t.Parallel()
 	p := newTestPrefix(t, chaintest.SegmentSize)
 	for _, receipt := range chaintest.ListReceipts(0, 2) {
-		if err := p.Stitcher.Extend(receipt); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, p.Stitcher.Extend(receipt))
 		if receipt.Range.Last == 63 {
-			if err := p.RaiseFloor(p.Stitcher.GetWatermark()); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, p.RaiseFloor(p.Stitcher.GetWatermark()))
 		}
 	}
 	p.addSegments(t, "store-a", protocol.SegmentChange{Receipt: chaintest.NewReceipt(1, 63)})
@@ -104,9 +98,7 @@ func TestNewLeaderPrefersTheMarkedContentOfARange(t *testing.T) {
 		Ledger: 20, Boundary: chaintest.NewBoundary(20),
 		ContentDigest: chain.ComputeContentDigest(chain.Hash{}, chaintest.NewRunningDigest(20, 0)),
 	}
-	if err := p.RaiseFloor(floor); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, p.RaiseFloor(floor))
 	p.addSegments(t, "store-a", protocol.SegmentChange{Receipt: chaintest.NewForkedReceipt(1, 10, 5)})
 	p.addSegments(t, "store-b", protocol.SegmentChange{Receipt: stitched[0], IsMarked: true},
 		protocol.SegmentChange{Receipt: stitched[1], IsMarked: true})
@@ -133,9 +125,7 @@ func TestWrongRepairIsRejectedWithoutTheStoresDigests(t *testing.T) {
 	}
 	original, p := newTestPrefix(t, chaintest.SegmentSize), newTestPrefix(t, chaintest.SegmentSize)
 	original.addSegments(t, "a", changes...)
-	if err := p.RaiseFloor(original.Floor); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, p.RaiseFloor(original.Floor))
 	repair := changes[1].Receipt
 	changes[1] = protocol.SegmentChange{Receipt: chaintest.NewForkedReceipt(64, 127, 100)}
 	p.addSegments(t, "a", changes...)
@@ -181,9 +171,7 @@ func TestOneStepStitchesALimitedNumberOfRanges(t *testing.T) {
 		p.addCopy(time.Now(), store, protocol.SegmentChange{Receipt: receipt})
 	}
 	for _, expected := range []int{maxStitchedRanges, maxStitchedRanges + 10} {
-		if err := p.StitchSegments(time.Now(), replays); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, p.StitchSegments(time.Now(), replays))
 		if actual := p.Size.Index(p.Floor.Ledger + 1); actual != expected {
 			t.Fatalf("stitched ranges: expected %d, actual %d", expected, actual)
 		}

@@ -23,7 +23,10 @@ func (p *Prefix) advanceReplicatedLedger() {
 // IsReplaceable reports whether the table has dropped a copy of ledgers in favor of others that are known to have
 // the right content. That is not so after a contradiction, nor for reported ledgers that are yet to be stitched again.
 func (p *Prefix) IsReplaceable(ledgers chain.Range) bool {
-	return !p.Clones.IsRejected(ledgers) && (ledgers.First > p.Floor.Ledger || p.Stitcher.GetWatermark().Ledger >= p.Floor.Ledger)
+	if p.Clones.IsRejected(ledgers) {
+		return false
+	}
+	return ledgers.First > p.Floor.Ledger || p.Stitcher.GetWatermark().Ledger >= p.Floor.Ledger
 }
 
 // IsFullyReplicated reports whether connected stores have all replicas of every stitched ledger.

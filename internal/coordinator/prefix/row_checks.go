@@ -66,7 +66,10 @@ func (p *Prefix) ListUnprovenStates(ledgers chain.Range) (checkpoints []chain.Se
 // release with clones neither proved nor marked them, so a cloned segment counts as proven only if this leader had it cloned.
 func (p *Prefix) hasUnprovenMerges(receipt *chain.Receipt) bool {
 	isCloned := slices.ContainsFunc(receipt.Provenance, func(run chain.Provenance) bool { return run.ClonedFrom != "" })
-	return stitcher.FindMergeSource(receipt) != "" || isCloned && !p.Clones.HasStored(receipt.Range.Last)
+	if stitcher.FindMergeSource(receipt) != "" {
+		return true
+	}
+	return isCloned && !p.Clones.HasStored(receipt.Range.Last)
 }
 
 // findOpenRowCheck returns the check that path, the stitchable segments of the aligned range with the given index, has yet to pass, or nil.
@@ -126,7 +129,8 @@ func (p *Prefix) ApplyRowChecks(now time.Time, results []protocol.RowCheck) (has
 		if check == nil || check.receipt.Range != result.Segment || result.Segment.First.Checkpoint() <= p.GetStitchedLedger() {
 			continue
 		}
-		if check.isPassed = result.Failure == ""; !check.isPassed {
+		check.isPassed = result.Failure == ""
+		if !check.isPassed {
 			delete(p.rowChecks.byIndex, index)
 			message := fmt.Sprintf("clone of ledgers %s from %s: %s", result.Segment, check.source, result.Failure)
 			p.AddProblem(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message}, result.Segment)

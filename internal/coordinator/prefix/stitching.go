@@ -25,10 +25,11 @@ func collectReceipts(path []*inventory.Segment) (receipts []*chain.Receipt) {
 func (p *Prefix) extendPrefix(now time.Time) (hasChanged bool, _ error) {
 	index, previous := len(p.Stitcher.GetReceipts()), p.Stitcher.GetWatermark()
 	path, evidence := p.choosePath(index)
-	if p.rowChecks.isWaiting = p.findOpenRowCheck(index, path) != nil; p.rowChecks.isWaiting || len(path) == 0 {
+	p.rowChecks.isWaiting = p.findOpenRowCheck(index, path) != nil
+	if p.rowChecks.isWaiting || len(path) == 0 {
 		return false, nil
 	}
-	if p.rejectUntrustedSegment(now, path) {
+	if isRejected := p.rejectUntrustedSegment(now, path); isRejected {
 		return true, nil
 	}
 	if failure, failed := errors.AsType[*stitcher.BoundaryError](p.Stitcher.ExtendWithEvidence(evidence, collectReceipts(path)...)); failed {
@@ -68,7 +69,11 @@ func (p *Prefix) choosePath(index int) (path []*inventory.Segment, evidence stit
 			return false
 		}
 		_, isCompared := p.compareTrustedHashes(segment)
-		return (!p.Stitcher.NeedsRunningDigest(segment.Range) || readDigest(segment) != nil) && isCompared
+		hasDigest := true
+		if p.Stitcher.NeedsRunningDigest(segment.Range) {
+			hasDigest = readDigest(segment) != nil // This requests it, even while the comparison is open.
+		}
+		return hasDigest && isCompared
 	})
 	for _, segment := range path {
 		if p.Stitcher.NeedsRunningDigest(segment.Range) {
@@ -124,7 +129,8 @@ func (p *Prefix) rejectUnproven(now time.Time, path []*inventory.Segment, failur
 		segments = append(segments, p.Table.FindChain(index, inventory.Existing)...)
 	}
 	hasMarks := slices.ContainsFunc(segments, isKnownStitched)
-	if segments = slices.DeleteFunc(segments, isKnownStitched); !hasMarks || len(segments) == 0 {
+	segments = slices.DeleteFunc(segments, isKnownStitched)
+	if !hasMarks || len(segments) == 0 {
 		return fmt.Errorf("the segments do not give the content digest that was reported: %w", failure)
 	}
 	p.Stitcher.DiscardUnproven()

@@ -53,7 +53,10 @@ func (p *Log) Add(now time.Time, problem protocol.Problem, isResolved func() boo
 // that worker unless it has ended, since the message of a cause that persists changes with the lease.
 func (p *Log) AddLeaseFailure(now time.Time, problem protocol.Problem) {
 	p.entries = slices.DeleteFunc(p.entries, func(other loggedProblem) bool {
-		return other.isLeaseFailure && other.Source == problem.Source && other.endTime.IsZero() && other.Message != problem.Message
+		if !other.isLeaseFailure || other.Source != problem.Source {
+			return false
+		}
+		return other.endTime.IsZero() && other.Message != problem.Message
 	})
 	p.Add(now, problem, IsAlwaysResolved)
 	p.entries[len(p.entries)-1].isLeaseFailure = true
@@ -62,7 +65,8 @@ func (p *Log) AddLeaseFailure(now time.Time, problem protocol.Problem) {
 // appendEntry keeps at most MaxEntries entries. It evicts the oldest ended one, or else the oldest.
 func (p *Log) appendEntry(entry loggedProblem) {
 	p.revision++
-	if p.entries = append(p.entries, entry); len(p.entries) > MaxEntries {
+	p.entries = append(p.entries, entry)
+	if len(p.entries) > MaxEntries {
 		index := max(0, slices.IndexFunc(p.entries, func(other loggedProblem) bool { return !other.endTime.IsZero() }))
 		p.entries = slices.Delete(p.entries, index, index+1)
 	}
@@ -71,11 +75,7 @@ func (p *Log) appendEntry(entry loggedProblem) {
 // SetDerived records as resolved each problem of the previous call that current no longer has.
 func (p *Log) SetDerived(now time.Time, current []protocol.Problem) {
 	for _, problem := range p.derived {
-		// The text of a problem that lasts may change, but its time does not.
-		if !slices.ContainsFunc(current, func(other protocol.Problem) bool {
-			return other.Message == problem.Message || other.Party == problem.Party && other.Time.Equal(problem.Time) &&
-				!slices.ContainsFunc(p.derived, func(previous protocol.Problem) bool { return previous.Message == other.Message })
-		}) {
+		if !slices.ContainsFunc(current, func(other protocol.Problem) bool { return p.continuesProblem(other, problem) }) {
 			p.entries = slices.DeleteFunc(p.entries, func(other loggedProblem) bool {
 				return other.Message == problem.Message && !other.endTime.IsZero()
 			})
@@ -83,6 +83,17 @@ func (p *Log) SetDerived(now time.Time, current []protocol.Problem) {
 		}
 	}
 	p.derived = slices.Clone(current)
+}
+
+// continuesProblem reports whether current is the derived problem previous. The text of one that lasts may change, but its time does not.
+func (p *Log) continuesProblem(current, previous protocol.Problem) bool {
+	if current.Message == previous.Message {
+		return true
+	}
+	if current.Party != previous.Party || !current.Time.Equal(previous.Time) {
+		return false
+	}
+	return !slices.ContainsFunc(p.derived, func(other protocol.Problem) bool { return other.Message == current.Message })
 }
 
 // List returns the errors whose cause remains and the others, newest first.
@@ -132,6 +143,7 @@ func (p *Log) RestoreEntries(saved []replication.Problem, isResolved func() bool
 	}
 }
 
+// IsAlwaysResolved is the argument of Add for an event without a lasting cause.
 func IsAlwaysResolved() bool { return true }
 
 // GetRevision returns a number that grows when an entry is added or ends.

@@ -30,7 +30,10 @@ type Backlog struct {
 // that both omit. journal/status.md has the measurements.
 func (h *progressHistory) forecastSeconds(remaining Backlog) float64 {
 	age, recent := h.getAge(), h.sumWindow(max(timers.RateWindow, h.getAge()/4))
-	if !h.isCurrent() || recent.work <= 0 || age < maxForecastDelay && h.total.work < minForecastShare*(h.total.work+remaining.Work) {
+	if !h.isCurrent() || recent.work <= 0 {
+		return 0
+	}
+	if age < maxForecastDelay && h.total.work < minForecastShare*(h.total.work+remaining.Work) {
 		return 0
 	}
 	// The recent throughput repeats the recent snapshot loads, and knows no tail.
@@ -66,7 +69,8 @@ func (b Backlog) planSeconds(secondsPerWork, loadSeconds float64) (planned, unsp
 		if chunk.IsLoading {
 			seconds += loadSeconds / 2
 		}
-		endTimes, unleasedWork = append(endTimes, seconds), unleasedWork-chunk.Work
+		endTimes = append(endTimes, seconds)
+		unleasedWork -= chunk.Work
 	}
 	unleasedSeconds := max(0, unleasedWork) * secondsPerWork
 	isFeasible := func(deadline float64) bool {
@@ -76,7 +80,8 @@ func (b Backlog) planSeconds(secondsPerWork, loadSeconds float64) (planned, unsp
 		}
 		return spareSeconds >= 0
 	}
-	if unsplit = slices.Max(endTimes); unleasedWork >= 1 { // less is a rounding error
+	unsplit = slices.Max(endTimes)
+	if unleasedWork >= 1 { // less is a rounding error
 		unsplit += loadSeconds + unleasedSeconds
 	}
 	low, high := 0.0, unsplit

@@ -44,13 +44,15 @@ type progressHistory struct {
 
 // addStep records the progress since the last call. isActive tells whether anything advanced, also if no work was finished.
 func (h *progressHistory) addStep(step progressSum, isActive bool) {
-	if h.ignoredSeconds = max(0, h.ignoredSeconds-step.seconds); step.seconds > stallTimeout.Seconds() {
+	h.ignoredSeconds = max(0, h.ignoredSeconds-step.seconds)
+	if step.seconds > stallTimeout.Seconds() {
 		h.ignoredSeconds = stallTimeout.Seconds()
 	}
 	if h.ignoredSeconds > 0 {
 		return
 	}
-	if h.pending = h.pending.add(step, 1); !isActive {
+	h.pending = h.pending.add(step, 1)
+	if !isActive {
 		return
 	}
 	if h.isCurrent() {

@@ -46,10 +46,11 @@ type Measurement struct {
 	HasWork, IsOutage bool
 }
 
+// IsDue reports whether the next measurement should be taken.
 func (m *Meter) IsDue(now time.Time) bool { return now.Sub(m.measureTime) >= progressInterval }
 
 // MeasureRates updates the byte rates. What was fetched during a pause of this process, or between two leaderships,
-// is reported only afterwards. So such a gap and the following rateWindow are one interval.
+// is reported only afterwards. So such a gap and the following timers.RateWindow are one interval.
 func (m *Meter) MeasureRates(now time.Time, sources *sourceuse.Meter, waits *WaitMeter, clonedBytes uint64) {
 	gap := now.Sub(m.measureTime)
 	if gap <= 0 {
@@ -103,16 +104,25 @@ func (m *Meter) measureClone(elapsed time.Duration, clonedBytes uint64) {
 	m.clonedBytes = clonedBytes
 }
 
+// continuesHistory reports whether m has the unit of work of previous, which may be nil, and does not end an idle time.
+func (m *Measurement) continuesHistory(previous *Measurement) bool {
+	if previous == nil || m.Estimate != previous.Estimate {
+		return false
+	}
+	return previous.HasWork || !m.HasWork
+}
+
 func (m *Meter) addMeasurement(current *Measurement) {
 	previous := m.previous
 	m.previous = current
-	if previous == nil || current.Estimate != previous.Estimate || current.HasWork && !previous.HasWork {
+	if !current.continuesHistory(previous) {
 		m.history = progressHistory{total: progressSum{chunkCount: float64(len(current.chunkStarts))}}
 		return
 	}
 	step := progressSum{seconds: current.Time.Sub(previous.Time).Seconds(), mirrorBytes: float64(current.MirrorBytes - previous.MirrorBytes)}
 	if current.InventoryCount == previous.InventoryCount {
-		step.ledgers, step.work = current.Ledgers-previous.Ledgers, current.Work-previous.Work
+		step.ledgers = current.Ledgers - previous.Ledgers
+		step.work = current.Work - previous.Work
 	}
 	for _, chunk := range current.Remaining.Chunks {
 		if chunk.IsLoading {
@@ -126,5 +136,7 @@ func (m *Meter) addMeasurement(current *Measurement) {
 			step.chunkCount++
 		}
 	}
-	m.history.addStep(step, step.work > 0 || step.mirrorBytes > 0 && !current.IsOutage || !current.HasWork)
+	isFetching := step.mirrorBytes > 0 && !current.IsOutage
+	hasAdvanced := step.work > 0 || isFetching
+	m.history.addStep(step, hasAdvanced || !current.HasWork)
 }

@@ -33,7 +33,8 @@ func (t *Timeline) AddSample(sample protocol.TimelineSample) {
 		for index := range count / 2 {
 			t.samples[index] = t.samples[2*index]
 		}
-		t.samples, t.interval = t.samples[:count/2], 2*t.interval
+		t.samples = t.samples[:count/2]
+		t.interval = 2 * t.interval
 	}
 	t.samples = append(t.samples, sample)
 }

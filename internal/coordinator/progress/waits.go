@@ -48,7 +48,8 @@ func (m *WaitMeter) GetComputeShare() float64 {
 func (m *WaitMeter) FindLimit(isSnapshotStored bool) protocol.Limit {
 	mirrors, stores := m.input+m.snapshots, m.uploads
 	if isSnapshotStored {
-		mirrors, stores = m.input, m.uploads+m.snapshots
+		mirrors = m.input
+		stores = m.uploads + m.snapshots
 	}
 	switch highest := max(mirrors, stores, m.replay); {
 	case highest < progressInterval.Seconds():

@@ -9,6 +9,7 @@ import (
 // maxTailProvenance keeps the record small. The segments have the complete list.
 const maxTailProvenance = 16
 
+// BuildTail returns what the record keeps of the unfinished aligned range up to last.
 func BuildTail(stitched *stitcher.Stitcher, last chain.Sequence) protocol.Tail {
 	fingerprints, digests := stitched.GetTailFingerprints(), stitched.GetTailDigests(last)
 	return protocol.Tail{

@@ -44,6 +44,7 @@ func (s *Session) getSessions() map[string]*Session {
 	return s.replicas.stores
 }
 
+// ApplyReport records the next report of the process.
 func (s *Session) ApplyReport(_ time.Time, report *replication.Report) {
 	previousFailure := s.peer.GetFailure()
 	if !s.peer.ApplyReport(report) {
@@ -58,8 +59,10 @@ func (s *Session) ApplyReport(_ time.Time, report *replication.Report) {
 	s.Wake.Notify()
 }
 
+// BuildCommand returns the next command, with everything that is queued.
 func (s *Session) BuildCommand() *replication.Command { return s.peer.BuildCommand(time.Now()) }
 
+// Disconnect removes the session from its set, unless another has replaced it. The cause is nil if the leadership has ended.
 func (s *Session) Disconnect(now time.Time, _ error) {
 	if sessions := s.getSessions(); sessions[s.hello.Name] == s {
 		delete(sessions, s.hello.Name)

@@ -33,6 +33,7 @@ type Set struct {
 	voters     []string
 }
 
+// New returns a set without sessions.
 func New(source *replication.Source) *Set {
 	return &Set{
 		Source: source, stores: map[string]*Session{}, coordinators: map[string]*Session{},
@@ -78,6 +79,7 @@ func (s *Set) UpdateFailure(name, failure string) {
 	}
 }
 
+// ListProblems returns the errors of the coordinators' disks.
 func (s *Set) ListProblems() (problems []protocol.Problem) {
 	for _, name := range slices.Sorted(maps.Keys(s.failures)) {
 		problems = append(problems, s.failures[name])
@@ -97,6 +99,7 @@ func (s *Set) WakeSessions() {
 	}
 }
 
+// AddAnchors sends anchors to the coordinators.
 func (s *Set) AddAnchors(anchors []chain.Anchor) {
 	if len(anchors) > 0 {
 		s.Source.AddAnchors(anchors)
@@ -120,7 +123,8 @@ func (s *Set) IsSettled(age time.Duration, storeCount int, hasSummary bool) bool
 		return true
 	}
 	// A leader with an empty disk needs one other replica.
-	return age > timers.StoreGrace && (hasSummary || len(s.stores) > 0)
+	hasReplica := hasSummary || len(s.stores) > 0
+	return age > timers.StoreGrace && hasReplica
 }
 
 // SetVoters records a change of the voters. A returning member may get a vote before it has a session.

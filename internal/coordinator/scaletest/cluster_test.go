@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/coordinator"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/memnet"
@@ -127,17 +129,10 @@ func newCluster(tb testing.TB, config clusterConfig) *cluster {
 	config.Directory = tb.TempDir()
 	config.Secret = transport.GenerateSecret()
 	credentials, err := transport.DeriveCredentials(config.Secret)
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 	return &cluster{
 		TB: tb, clusterConfig: config, credentials: credentials, statusCredentials: credentials,
 		durations: map[string]time.Duration{}, costs: map[string]cost{},
-	}
-}
-
-func requireNoError(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
 	}
 }
 
@@ -147,7 +142,7 @@ func (c *cluster) startPeers(group *sync.WaitGroup, onLastUpload func()) {
 	listeners := make([]net.Listener, c.StoreCount)
 	for index := range listeners {
 		listener, err := c.listen()
-		requireNoError(c, err)
+		require.NoError(c, err)
 		listeners[index] = listener
 		c.stores.addStore(index, listener.Addr().String())
 	}
@@ -247,7 +242,7 @@ func (c *cluster) run() {
 
 	for index, kill := range c.kills {
 		kill("")
-		requireNoError(c, os.RemoveAll(c.getCoordinatorDirectory(index)))
+		require.NoError(c, os.RemoveAll(c.getCoordinatorDirectory(index)))
 	}
 	for index := range c.kills {
 		c.kills[index] = c.startCoordinator(index)
@@ -280,7 +275,7 @@ func TestSmallClusterFailsOverAndRebuilds(t *testing.T) {
 		c.startCoordinator = func(index int) func(string) {
 			process := network.StartProcess(coordinator.FormatName(index))
 			listener, err := process.Listen(port)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			ctx, cancel := context.WithCancel(t.Context())
 			var group sync.WaitGroup
 			group.Go(func() { _ = c.runCoordinator(ctx, index, listener, credentials.WithDialer(process.Dial)) }) // A kill makes it fail.

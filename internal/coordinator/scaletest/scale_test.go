@@ -20,6 +20,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/wire/transport"
 )
 
@@ -88,12 +90,12 @@ func (c *child) writeProfiles() error {
 // start returns a function that kills the process. That reports its mean number of cores and peak memory unless phase is empty.
 func (c *child) start(b *testing.B, processID *atomic.Int64) (kill func(phase string)) {
 	encoded, err := json.Marshal(c)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	command := exec.Command(os.Args[0])
 	command.Env = append(os.Environ(), childVariable+"="+string(encoded))
 	command.Stderr = os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	requireNoError(b, command.Start())
+	require.NoError(b, command.Start())
 	processID.Store(int64(command.Process.Pid))
 	startTime := time.Now()
 	waitForExit := sync.OnceValue(command.Wait)

@@ -16,6 +16,8 @@ const (
 	// engineRetryInterval is the time between attempts at a ledger that the
 	// engine failed on, in case the worker's hardware was at fault.
 	engineRetryInterval = 10 * stallTimeout
+	// minBackoff is the first delay after a failure of a worker, and after a repeated rejection of a range.
+	minBackoff = 4 * protocol.HeartbeatInterval
 	// probeInterval is the time between the rounds of a block.
 	probeInterval = trust.RetryInterval
 	// outageTimeout is how long no lease may advance after a transient timeout before the halt is settled.
@@ -60,6 +62,9 @@ type BlockedRange struct {
 	// followerNext is the first ledger that the failed lease did not upload if that was a follower, and otherwise 0.
 	followerNext chain.Sequence
 }
+
+// lacksFile reports whether b, which may be nil, is at a file without a good copy.
+func (b *BlockedRange) lacksFile() bool { return b != nil && b.Cause == protocol.OutcomeNoGoodCopy }
 
 // failure is the result of a lease that has failed.
 type failure struct {
@@ -115,7 +120,8 @@ func (s *Scheduler) mergeBlocks(previous, next *BlockedRange) *BlockedRange {
 	// Only a round ends or changes a block that rounds observe, unless the lease has found an earlier
 	// obstacle, or has started in the range itself where previous is in a committed one before it.
 	first := s.size.Range(next.index).First
-	isEarlier := next.Boundary < previous.Boundary || previous.checkpoint < first && next.checkpoint >= first
+	isNowWithinRange := previous.checkpoint < first && next.checkpoint >= first
+	isEarlier := next.Boundary < previous.Boundary || isNowWithinRange
 	isObserved := previous.isProbed || !previous.probeTime.IsZero()
 	if isObserved && next.Cause == previous.Cause && !isEarlier {
 		return previous
@@ -123,21 +129,32 @@ func (s *Scheduler) mergeBlocks(previous, next *BlockedRange) *BlockedRange {
 	if previous.Boundary != next.Boundary {
 		return next
 	}
-	next.Since, next.highestAnchor = previous.Since, previous.highestAnchor
+	next.Since = previous.Since
+	next.highestAnchor = previous.highestAnchor
 	if previous.part != nil && next.part != nil && *previous.part == *next.part {
 		next.reporter = previous.reporter // The part has had its round, or is about to.
 	}
-	if previous.part == nil && previous.File != nil && next.File != nil && previous.File.Path == next.File.Path {
+	if previous.part == nil && haveSamePath(previous.File, next.File) {
 		next.part = nil
-		next.failedWorkers, next.isConfirmed = previous.failedWorkers, previous.isConfirmed
+		next.failedWorkers = previous.failedWorkers
+		next.isConfirmed = previous.isConfirmed
 	}
 	return next
+}
+
+// haveSamePath reports whether a and b, which may be nil, are failures of one file.
+func haveSamePath(a, b *protocol.FileFailure) bool {
+	if a == nil || b == nil {
+		return false
+	}
+	return a.Path == b.Path
 }
 
 // planRetry sets when a lease tries block again, after a failure of w.
 func (s *Scheduler) planRetry(now time.Time, block *BlockedRange, w *worker) {
 	if block.Cause != protocol.OutcomeNoGoodCopy {
-		block.isConfirmed, block.retryTime = true, now.Add(engineRetryInterval)
+		block.isConfirmed = true
+		block.retryTime = now.Add(engineRetryInterval)
 		return
 	}
 	isLowest := block.index == s.findLowestBlock()
@@ -189,7 +206,8 @@ func (b *BlockedRange) applyFailedRound(now time.Time, r *round, transientTimeou
 		return
 	}
 	if result != nil {
-		b.File, b.Message = result.File, result.Message
+		b.File = result.File
+		b.Message = result.Message
 	}
 	b.File.VerifiedCheckpoint = r.verifiedCheckpoint
 	b.isConfirmed = true
@@ -213,7 +231,10 @@ func (s *Scheduler) findBlockedRange(now time.Time, failed chain.Sequence) (inde
 	}
 	for _, w := range s.workers {
 		for _, l := range w.leases {
-			if l.Kind != protocol.LeaseWalk && !l.Loading && !l.isStalled(now) && l.Replayed >= failed && s.size.Index(l.Uploaded+1) <= index && s.size.Index(l.Replayed+1) >= index {
+			if !l.isReplaying(now) || l.Replayed < failed {
+				continue
+			}
+			if s.size.Index(l.Uploaded+1) <= index && s.size.Index(l.Replayed+1) >= index {
 				return index, false // another worker has passed it
 			}
 		}
@@ -256,7 +277,10 @@ func (s *Scheduler) removeBlock(block *BlockedRange) {
 
 // isObsolete reports whether no ledger after the block with the given index is known, so that nothing would retry it.
 func (s *Scheduler) isObsolete(index int) bool {
-	return !s.isNeeded(index) && (s.isFollowingStopped || s.tip <= s.blocks[index].Boundary)
+	if s.isNeeded(index) {
+		return false
+	}
+	return s.isFollowingStopped || s.tip <= s.blocks[index].Boundary
 }
 
 // expireBlocks forgets the failures that no needed ledger depends on. The tip that a follower has failed at may be reported a little later.
@@ -275,14 +299,16 @@ func (s *Scheduler) expireBlocks(now time.Time) {
 func (s *Scheduler) advanceRetries(now time.Time) {
 	lowest := s.listLowestBlocks()
 	for _, block := range append(slices.Collect(maps.Values(s.blocks)), lowest...) {
-		if s.isStale(block) && (block.Cause != protocol.OutcomeNoGoodCopy || slices.Contains(lowest, block)) {
+		isQueued := block.lacksFile() && !slices.Contains(lowest, block)
+		if s.isStale(block) && !isQueued {
 			block.makeDue(now)
 		}
 	}
 	if !s.isSourceRepaired {
 		return
 	}
-	s.isSourceRepaired, s.retryQueue = false, trust.RetryQueue{}
+	s.isSourceRepaired = false
+	s.retryQueue = trust.RetryQueue{}
 	for _, block := range s.blocks {
 		if limit := now.Add(trust.RetryInterval); block.Cause == protocol.OutcomeNoGoodCopy && block.retryTime.After(limit) {
 			block.retryTime = limit
@@ -302,7 +328,9 @@ func (s *Scheduler) isConfirmed(block *BlockedRange) bool {
 // recordAttempt notes that l has failed to pass the blocks in its way.
 func (s *Scheduler) recordAttempt(l *lease) {
 	for _, block := range s.blocks {
-		if next := block.Boundary + 1; l.Range.First <= next && (l.Kind == protocol.LeaseFollow || next <= l.Range.Last) {
+		next := block.Boundary + 1
+		reachesBlock := l.Kind == protocol.LeaseFollow || next <= l.Range.Last
+		if l.Range.First <= next && reachesBlock {
 			block.attemptTime = l.startTime
 		}
 	}
@@ -375,8 +403,9 @@ func (s *Scheduler) startUrgentRetry(now time.Time) {
 // contradicts another. The first replay starts at once, and each further one after a longer backoff.
 func (s *Scheduler) RejectRange(now time.Time, index int) {
 	count := s.rejectionCounts[index]
-	if s.rejectionCounts[index]++; count > 0 {
-		until := now.Add(wait.ComputeBackoff(time.Second, engineRetryInterval, count))
+	s.rejectionCounts[index]++
+	if count > 0 {
+		until := now.Add(wait.ComputeBackoff(minBackoff, engineRetryInterval, count))
 		s.reservations = append(s.reservations, rangeReservation{first: index, last: index, until: until, uploaded: s.size.Range(index).Last})
 	}
 }
@@ -384,9 +413,15 @@ func (s *Scheduler) RejectRange(now time.Time, index int) {
 // repeatsFailure reports whether the chunk l needs a snapshot or a file at which another lease has failed.
 // Beside a mirror that fails transiently, it would wait for a whole transient timeout of its own.
 func (s *Scheduler) repeatsFailure(l *lease) bool {
+	if l.isRetry {
+		return false
+	}
 	index := s.size.Index(l.Replayed + 1)
+	if l.Loading && s.starts[index] != nil {
+		return true
+	}
 	block := s.blocks[index]
-	return !l.isRetry && (l.Loading && s.starts[index] != nil || block != nil && block.Cause == protocol.OutcomeNoGoodCopy && l.Replayed <= block.Boundary)
+	return block.lacksFile() && l.Replayed <= block.Boundary
 }
 
 // getReachableBoundary returns the ledger at which the watermark stops before block. A follower walks the headers

@@ -148,14 +148,19 @@ func (s *Scheduler) newLeaseCandidate(now time.Time, leases []*lease, loadShare,
 	c := &candidate{loadShare: loadShare, minGainSeconds: minGain}
 	var longest float64
 	for _, l := range leases {
-		if l.Kind != protocol.LeaseReplay || l.isStalled(now) || l.isRetry || l.isDraining {
+		if !l.isFirstAttempt() {
+			continue
+		}
+		if l.isStalled(now) || l.isDraining {
 			continue
 		}
 		// The lease has advanced since its last report.
 		work := max(0, s.estimate.GetWork(l.getRemaining())-l.rate*min(now.Sub(l.activityTime), protocol.HeartbeatInterval).Seconds())
-		c.work, c.rate = c.work+work, c.rate+l.rate
+		c.work += work
+		c.rate += l.rate
 		if work > longest {
-			c.lease, longest = l, work
+			c.lease = l
+			longest = work
 		}
 	}
 	l := c.lease
@@ -197,7 +202,10 @@ func (s *Scheduler) canAddWorker(c *candidate, floorSeconds float64) bool {
 		return true
 	}
 	hasGain := c.getSeconds(c.addedCount) > floorSeconds && c.getSeconds(c.addedCount+1)-c.meanLoadSeconds >= c.getMinGain(c.meanLoadSeconds)
-	return hasGain && c.addedCount <= c.last-c.first && (c.addedCount > 0 || len(s.findBestPlan(c, floorSeconds, 1).cuts) > 0)
+	if !hasGain || c.addedCount > c.last-c.first {
+		return false
+	}
+	return c.addedCount > 0 || len(s.findBestPlan(c, floorSeconds, 1).cuts) > 0
 }
 
 // cutCandidate leases the parts of c to idle workers and returns those that stay
@@ -245,11 +253,13 @@ func (s *Scheduler) startChunk(now time.Time, w *worker, chunk run) *lease {
 	ledgers := s.getLedgers(chunk.first, chunk.last)
 	// An engine without state adds only the new checkpoints to an unfinished range, and
 	// then replays it once for the full segment, which the watermark does not wait for.
-	if covered := s.segments[chunk.first].covered; s.config.WholeCheckpoints && chunk.first == chunk.last && covered < ledgers.Last && covered.IsCheckpoint() {
-		ledgers.First = covered + 1
+	if s.config.WholeCheckpoints && chunk.first == chunk.last {
+		if covered := s.segments[chunk.first].covered; covered < ledgers.Last && covered.IsCheckpoint() {
+			ledgers.First = covered + 1
+		}
 	}
 	message := protocol.Lease{Kind: protocol.LeaseReplay, Range: ledgers}
-	if block := s.blocks[chunk.last]; block != nil && block.Cause == protocol.OutcomeNoGoodCopy {
+	if s.blocks[chunk.last].lacksFile() {
 		message.RetryCheckpoint = chunk.retryCheckpoint
 	}
 	l := s.startLease(now, w, message)
@@ -297,9 +307,13 @@ func (s *Scheduler) findLeastBusyWorker(now time.Time) *worker {
 	var least *worker
 	leastWork := math.Inf(1)
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
+		if !l.worker.isAvailable(now) || l.worker.countChunks() != l.worker.slotCount {
+			continue
+		}
 		work := s.estimate.GetWork(l.getRemaining())
-		if l.worker.isAvailable(now) && l.worker.countChunks() == l.worker.slotCount && !l.isStalled(now) && work < leastWork {
-			least, leastWork = l.worker, work
+		if !l.isStalled(now) && work < leastWork {
+			least = l.worker
+			leastWork = work
 		}
 	}
 	return least

@@ -104,7 +104,8 @@ func (s *Scheduler) planCuts(c *candidate, targetSeconds float64, maxCount int) 
 			loadSeconds := c.loadShare * s.getLoadSeconds(lowest+offset)
 			return s.getReplaySeconds(c, lowest+offset, last) <= max(targetSeconds-loadSeconds, c.getMinGain(loadSeconds))
 		})
-		if first = s.findNearStart(lowest, first, last); first < lowest {
+		first = s.findNearStart(lowest, first, last)
+		if first < lowest {
 			break
 		}
 		loadSeconds := c.loadShare * s.getLoadSeconds(first)

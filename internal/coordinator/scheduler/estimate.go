@@ -45,7 +45,8 @@ func NewEstimate(samples []LoadSample) Estimate {
 			density = (sample.Operations - previous.Operations) / ledgerCount
 		}
 		total += density * ledgerCount
-		estimate.ledgers, estimate.cumulative = append(estimate.ledgers, sample.Ledger), append(estimate.cumulative, total)
+		estimate.ledgers = append(estimate.ledgers, sample.Ledger)
+		estimate.cumulative = append(estimate.cumulative, total)
 		previous = sample
 	}
 	return estimate

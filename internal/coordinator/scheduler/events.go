@@ -25,8 +25,11 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 		s.workers = slices.Insert(s.workers, index, newWorker(name))
 	}
 	w := s.workers[index]
-	w.connected, w.leaving, w.retainedLedger = true, report.Leaving, report.RetainedLedger
-	w.exitsWhenIdle, w.slotCount = report.ExitsWhenIdle, max(1, report.ChunkSlots)
+	w.connected = true
+	w.leaving = report.Leaving
+	w.retainedLedger = report.RetainedLedger
+	w.exitsWhenIdle = report.ExitsWhenIdle
+	w.slotCount = max(1, report.ChunkSlots)
 	if len(report.Mirrors) > 0 {
 		w.fetchedBytes = 0
 		for _, stats := range report.Mirrors {
@@ -60,7 +63,8 @@ func newWorker(name string) *worker {
 // DisconnectWorker records the end of the named worker's session.
 func (s *Scheduler) DisconnectWorker(now time.Time, name string) {
 	if index, found := s.findWorker(name); found {
-		s.workers[index].connected, s.workers[index].disconnectTime = false, now
+		s.workers[index].connected = false
+		s.workers[index].disconnectTime = now
 		s.dropProbes(s.workers[index])
 	}
 }
@@ -96,13 +100,15 @@ func (s *Scheduler) adoptLeases(now time.Time, w *worker, reported []protocol.Le
 
 func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.LeaseProgress) {
 	if progress.Activity != l.Activity || progress.Uploaded != l.Uploaded {
-		if l.activityTime = now; !l.isRetry && !l.Kind.IsOpenEnded() {
+		l.activityTime = now
+		if !l.isRetry && !l.Kind.IsOpenEnded() {
 			s.activityTime = now
 		}
 	}
 	if progress.Uploaded != l.Uploaded {
 		s.recordSegmentTiming(now, l)
-		l.resultTime, l.isStraggler = now, false
+		l.resultTime = now
+		l.isStraggler = false
 		if l.Kind == protocol.LeaseReplay {
 			l.worker.fault = fault{} // It can fetch the input of a whole segment.
 		}
@@ -111,22 +117,30 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 		if l.loadsSnapshot && !progress.HasUnusualStart {
 			s.recordLoadTime(s.size.Index(l.Range.First), now.Sub(l.startTime).Seconds())
 		}
-		l.rateLedger, l.rateTime = progress.Replayed, now
+		l.rateLedger = progress.Replayed
+		l.rateTime = now
 	}
 	if now.Sub(l.settlingTime) >= reportGrace {
-		l.settled, l.settling, l.settlingTime = l.settling, progress.Uploaded, now
+		l.settled = l.settling
+		l.settling = progress.Uploaded
+		l.settlingTime = now
 	}
 	if progress.Replayed != l.Replayed {
 		l.replayTime = now
 	}
-	l.isDraining = l.Kind == protocol.LeaseReplay && !l.isRetry && progress.Replayed >= l.Range.Last && now.Sub(l.replayTime) >= drainDelay
-	progress.Kind, progress.Range = l.Kind, l.Range
+	hasOnlyUploads := progress.Replayed >= l.Range.Last && now.Sub(l.replayTime) >= drainDelay
+	l.isDraining = l.isFirstAttempt() && hasOnlyUploads
+	progress.Kind = l.Kind
+	progress.Range = l.Range
 	l.LeaseProgress = progress
 	s.updateRates(now, l)
 }
 
 func (s *Scheduler) updateRates(now time.Time, l *lease) {
-	if elapsed := now.Sub(l.rateTime); l.Kind == protocol.LeaseReplay && !l.Loading && elapsed >= rateInterval && l.Replayed > l.rateLedger {
+	elapsed := now.Sub(l.rateTime)
+	isLoadedChunk := l.Kind == protocol.LeaseReplay && !l.Loading
+	hasSample := elapsed >= rateInterval && l.Replayed > l.rateLedger
+	if isLoadedChunk && hasSample {
 		estimate := s.estimate
 		rate := (estimate.GetWorkThrough(l.Replayed) - estimate.GetWorkThrough(l.rateLedger)) / elapsed.Seconds()
 		// A sample weighs by its share of the last tenth of the lease's age, so
@@ -136,7 +150,8 @@ func (s *Scheduler) updateRates(now time.Time, l *lease) {
 			weight = 1
 		}
 		l.rate += (rate - l.rate) * weight
-		l.rateLedger, l.rateTime = l.Replayed, now
+		l.rateLedger = l.Replayed
+		l.rateTime = now
 		s.workRate += (l.rate*max(1, float64(l.worker.countRunningChunks())/float64(l.worker.slotCount)) - s.workRate) / 8
 	}
 }
@@ -154,7 +169,7 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 		}
 	}
 	if result.Outcome == protocol.OutcomeLocalError {
-		w.retryTime = now.Add(min(time.Second<<min(w.failureCount, 8), stallTimeout))
+		w.retryTime = now.Add(min(minBackoff<<min(w.failureCount, 8), stallTimeout))
 		w.failureCount++
 		s.loseLease(now, l)
 		return nil

@@ -124,7 +124,10 @@ func (s *Scheduler) startsAboveTip(l *lease) bool {
 
 // isNetworkBehind reports whether anchored ledgers must come from the mirrors, since followers cannot get them.
 func (s *Scheduler) isNetworkBehind() bool {
-	return s.isNetworkDown || s.tip > 0 && s.tip < s.config.Anchors.GetHighest()
+	if s.isNetworkDown {
+		return true
+	}
+	return s.tip > 0 && s.tip < s.config.Anchors.GetHighest()
 }
 
 func (s *Scheduler) getLag(l *lease) chain.Sequence { return s.tip - min(s.tip, l.Replayed) }
@@ -133,16 +136,23 @@ func (s *Scheduler) getLag(l *lease) chain.Sequence { return s.tip - min(s.tip, 
 // A follower that catches up after a long load is not behind. One that started far below the
 // tip for want of a snapshot is, once the tip's may be tried again, since it would replay the history alone.
 func (s *Scheduler) isBehind(l *lease) bool {
-	if index := s.size.Index(s.tip); !l.startsAtTip && !l.Loading && s.starts[index] == nil && index > max(s.size.Index(l.Replayed+1), s.firstNeeded)+1 {
+	tipIndex, index := s.size.Index(s.tip), s.size.Index(l.Replayed+1)
+	replaysHistory := !l.startsAtTip && !l.Loading
+	canRestartAtTip := s.starts[tipIndex] == nil && tipIndex > max(index, s.firstNeeded)+1
+	if replaysHistory && canRestartAtTip {
 		return true
 	}
-	return l.minLag != math.MaxUint32 && s.getLag(l) >= l.minLag+chain.CheckpointLedgers && s.size.Index(s.tip) > s.size.Index(l.Replayed+1)
+	hasLostCheckpoint := l.minLag != math.MaxUint32 && s.getLag(l) >= l.minLag+chain.CheckpointLedgers
+	return hasLostCheckpoint && tipIndex > index
 }
 
 // isPassed reports whether the stores hold the range of the stalled follower l, or enough
 // others have uploaded more. An earlier end would only return the lease to the same worker.
 func (s *Scheduler) isPassed(l *lease, current []*lease) bool {
-	return s.segments[s.size.Index(l.Uploaded+1)].full || len(current) == followerCount && current[followerCount-1].Uploaded > l.Uploaded
+	if s.segments[s.size.Index(l.Uploaded+1)].full {
+		return true
+	}
+	return len(current) == followerCount && current[followerCount-1].Uploaded > l.Uploaded
 }
 
 // isOvertaken reports whether the follower l, which is behind, has only an aligned
@@ -153,7 +163,12 @@ func (s *Scheduler) isOvertaken(now time.Time, l *lease) bool {
 	for _, w := range s.workers {
 		for _, other := range w.leases {
 			isAhead := cmp.Or(cmp.Compare(other.Replayed, l.Replayed), cmp.Compare(l.ID, other.ID)) > 0
-			isOvertaken = isOvertaken || isAhead && other.Kind != protocol.LeaseWalk && !other.Loading && !other.isStalled(now) && s.size.Index(other.Replayed+1) == index
+			if !isAhead {
+				continue
+			}
+			if other.isReplaying(now) && s.size.Index(other.Replayed+1) == index {
+				isOvertaken = true
+			}
 		}
 	}
 	return isOvertaken && s.size.Index(l.Uploaded+1) == index
@@ -164,7 +179,7 @@ func (s *Scheduler) isOvertaken(now time.Time, l *lease) bool {
 func (s *Scheduler) hasOtherFollower(now time.Time, failed *failure) bool {
 	for other := range s.iterateLeases(protocol.LeaseFollow) {
 		isAhead := failed.Outcome != protocol.OutcomeNoGoodCopy || other.Replayed > failed.Replayed
-		if isAhead && other != failed.lease && !other.Loading && !other.isStalled(now) {
+		if isAhead && other != failed.lease && other.isAdvancing(now) {
 			return true
 		}
 	}

@@ -244,15 +244,29 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 		for newLast >= current && !s.isNeeded(newLast) {
 			newLast--
 		}
+		hasUploadsLeft := l.isAdvancing(now) && l.Uploaded < l.Replayed
 		switch {
-		case newLast < current && (stalled || l.Loading || l.Uploaded >= l.Replayed), stalled && s.repeatsFailure(l):
+		case newLast < current && !hasUploadsLeft, stalled && s.repeatsFailure(l):
 			s.cancelLease(l)
 			continue
 		case max(newLast, current) < last:
 			s.shortenLease(l, s.size.Range(max(newLast, current)).Last)
 		}
-		if !stalled && newLast >= current && (!l.isRetry || !l.Loading) { // A retry that is still loading displaces no other lease.
+		isLoadingRetry := l.isRetry && l.Loading // It displaces no other lease.
+		isActive := !stalled && newLast >= current
+		if isActive && !isLoadingRetry {
 			equalIndex = current
 		}
 	}
+}
+
+// isAdvancing reports whether l has loaded its snapshot, and is not stalled.
+func (l *lease) isAdvancing(now time.Time) bool { return !l.Loading && !l.isStalled(now) }
+
+// isFirstAttempt reports whether l is a chunk that does not retry a blocked range.
+func (l *lease) isFirstAttempt() bool { return l.Kind == protocol.LeaseReplay && !l.isRetry }
+
+// isReplaying reports whether l is a chunk or a follower that advances.
+func (l *lease) isReplaying(now time.Time) bool {
+	return l.Kind != protocol.LeaseWalk && l.isAdvancing(now)
 }

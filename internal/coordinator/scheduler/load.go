@@ -36,7 +36,8 @@ type snapshotSize struct{ work, sizeBytes, shallowBytes float64 }
 // WithSnapshots returns e with snapshot sizes that are interpolated, by work, between samples.
 // The chunks that start within shallow leave the deep levels to the stores.
 func (e Estimate) WithSnapshots(samples []SnapshotSample, shallow chain.Range) Estimate {
-	e.snapshots, e.shallow = []snapshotSize{{}}, shallow
+	e.snapshots = []snapshotSize{{}}
+	e.shallow = shallow
 	for _, sample := range slices.SortedFunc(slices.Values(samples), func(a, b SnapshotSample) int { return cmp.Compare(a.Ledger, b.Ledger) }) {
 		if work, previous := e.getReplayWorkThrough(sample.Ledger), e.snapshots[len(e.snapshots)-1]; work > previous.work {
 			limitBytes := maxSnapshotBytesPerWork * work

@@ -161,7 +161,8 @@ func (s *Scheduler) probeBlocks(now time.Time) {
 
 func (s *Scheduler) probeBlock(now time.Time, block *BlockedRange, size int) {
 	s.startRound(now, &round{part: *block.part, size: size, block: block}, block.reporter)
-	block.reporter, block.isProbed = nil, true
+	block.reporter = nil
+	block.isProbed = true
 }
 
 // probeFaultyWorkers repeats the last failed round of each worker whose backoff has ended. Call it after
@@ -182,7 +183,8 @@ func (s *Scheduler) applyProbeReport(now time.Time, progress *protocol.LeaseProg
 				continue
 			}
 			if progress.Activity != p.activity {
-				p.activity, p.activityTime = progress.Activity, now
+				p.activity = progress.Activity
+				p.activityTime = now
 			}
 			p.result = cmp.Or(p.result, result)
 		}
@@ -235,17 +237,21 @@ func (s *Scheduler) endProbe(now time.Time, r *round, p *probe, hasGoodCopy bool
 		message = p.result.Message
 	}
 	s.updateSuspicion(w)
+	isOwnTest := r.isTest && p.isSuspect
+	isAlreadyCounted := w.fault.roundCount > 0 && !isOwnTest
 	switch {
 	case p.hasPassed():
-		w.fault, w.passedParts[r.part] = fault{}, true
-	case hasGoodCopy && w.fault.roundCount > 0 && (!r.isTest || !p.isSuspect):
+		w.fault = fault{}
+		w.passedParts[r.part] = true
+	case hasGoodCopy && isAlreadyCounted:
 		// Only the worker's own tests count again. They follow its backoff, so one short outage cannot fail several.
 	case hasGoodCopy:
 		w.fault = fault{roundCount: w.fault.roundCount + 1, since: cmp.Or(w.fault.since, now), part: r.part, message: message}
-		w.retryTime = now.Add(wait.ComputeBackoff(time.Second, maxFaultBackoff, w.fault.roundCount))
+		w.retryTime = now.Add(wait.ComputeBackoff(minBackoff, maxFaultBackoff, w.fault.roundCount))
 		w.failureTime = now
 	case r.part == w.fault.part:
-		w.fault, w.failureTime = fault{}, now
+		w.fault = fault{}
+		w.failureTime = now
 	default:
 		w.failureTime = now
 	}
@@ -262,7 +268,8 @@ func (s *Scheduler) updateSuspicion(w *worker) {
 // resumeWork leases the work that r has held up to w, whose probe has passed, even if w is busy.
 func (s *Scheduler) resumeWork(now time.Time, r *round, w *worker) {
 	block, snapshot := r.block, r.snapshot
-	r.block, r.snapshot = nil, nil
+	r.block = nil
+	r.snapshot = nil
 	w.passedParts[r.part] = true
 	s.updateSuspicion(w)
 	switch {

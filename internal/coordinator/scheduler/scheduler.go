@@ -170,7 +170,8 @@ func (s *Scheduler) GetWalker() *trust.Walker { return s.walker }
 // index: the ledgers from its start through covered, as one full segment or not.
 func (s *Scheduler) SetCoverage(index int, covered chain.Sequence, full bool) {
 	s.growSegments(index)
-	s.segments[index].covered, s.segments[index].full = covered, full
+	s.segments[index].covered = covered
+	s.segments[index].full = full
 	if !full {
 		s.firstNeeded = min(s.firstNeeded, index)
 	}
@@ -274,7 +275,10 @@ func (s *Scheduler) isNeeded(index int) bool {
 		return false
 	}
 	anchored, last := s.getAnchored(index), s.size.Range(index).Last
-	return last > s.reservedThrough && (anchored == last || anchored > s.segments[index].covered)
+	if last <= s.reservedThrough {
+		return false
+	}
+	return anchored == last || anchored > s.segments[index].covered
 }
 
 func (s *Scheduler) findWorker(name string) (int, bool) {
@@ -282,12 +286,18 @@ func (s *Scheduler) findWorker(name string) (int, bool) {
 }
 
 func (w *worker) isAvailable(now time.Time) bool {
-	return w.connected && !w.leaving && !w.isSuspected && !now.Before(w.retryTime)
+	if !w.isActive() || w.isSuspected {
+		return false
+	}
+	return !now.Before(w.retryTime)
 }
+
+// isActive reports whether w is connected and is not leaving.
+func (w *worker) isActive() bool { return w.connected && !w.leaving }
 
 // listActiveWorkers returns the workers that can be given a probe. Some may be in a backoff.
 func (s *Scheduler) listActiveWorkers() []*worker {
-	return slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool { return !w.connected || w.leaving })
+	return slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool { return !w.isActive() })
 }
 
 // compareHealth orders a worker after the others if it has a stalled lease, local errors or a fault.
@@ -327,7 +337,13 @@ func (s *Scheduler) countFreeSlots(now time.Time, w *worker) int {
 		if l.isRetry && now.Sub(l.activityTime) > stallTimeout && s.size.Index(l.Range.Last) == s.findLowestBlock() {
 			return false
 		}
-		return !l.Kind.IsOpenEnded() || l.Loading && !l.isStalled(now) && len(s.workers) > followerCount && s.estimate.getSnapshotSize(l.Range.First).sizeBytes > loadOverheadBytes
+		if !l.Kind.IsOpenEnded() {
+			return true
+		}
+		if !l.Loading || l.isStalled(now) {
+			return false
+		}
+		return len(s.workers) > followerCount && s.estimate.getSnapshotSize(l.Range.First).sizeBytes > loadOverheadBytes
 	})
 }
 

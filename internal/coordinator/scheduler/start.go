@@ -49,7 +49,9 @@ func (s *Scheduler) confirmBadSnapshot(now time.Time, r *round) {
 		s.ruleOutSnapshot(now, failed)
 		return
 	}
-	failed.Part, failed.File, failed.Message = probed.Part, probed.File, probed.Message
+	failed.Part = probed.Part
+	failed.File = probed.File
+	failed.Message = probed.Message
 	s.addBlock(now, failed)
 }
 
@@ -63,7 +65,8 @@ func (s *Scheduler) ruleOutSnapshot(now time.Time, failed *failure) {
 
 // TakeBadSnapshots returns the failures by which snapshots were ruled out since the last call.
 func (s *Scheduler) TakeBadSnapshots() (results []protocol.LeaseResult) {
-	results, s.badSnapshots = s.badSnapshots, nil
+	results = s.badSnapshots
+	s.badSnapshots = nil
 	return results
 }
 

@@ -70,7 +70,10 @@ func (s *Scheduler) markStragglers(now time.Time) {
 		isLimitShared := kind == protocol.LeaseReplay && s.isLimitShared(now)
 		for _, l := range leases {
 			timeoutSeconds, elapsedSeconds := s.getStragglerSeconds(l), now.Sub(l.resultTime).Seconds()
-			if elapsedSeconds <= timeoutSeconds || l.isStraggler || l.Loading && kind == protocol.LeaseReplay && !s.isFetchingSnapshot(l) {
+			if elapsedSeconds <= timeoutSeconds || l.isStraggler {
+				continue
+			}
+			if l.Loading && kind == protocol.LeaseReplay && !s.isFetchingSnapshot(l) {
 				continue
 			}
 			if isLimitShared {
@@ -78,8 +81,10 @@ func (s *Scheduler) markStragglers(now time.Time) {
 			}
 			var owners []*worker
 			for _, other := range leases {
-				if other == l || other.Uploaded < l.Range.Last && l.Uploaded < other.Range.Last {
-					if owners = append(owners, other.worker); other.isStraggler {
+				isOverlapping := other.Uploaded < l.Range.Last && l.Uploaded < other.Range.Last
+				if other == l || isOverlapping {
+					owners = append(owners, other.worker)
+					if other.isStraggler {
 						timeoutSeconds *= stragglerFactor
 					}
 				}

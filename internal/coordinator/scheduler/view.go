@@ -14,7 +14,8 @@ func (s *Scheduler) GetCounters() Counters { return s.counters }
 
 // TakeLostLeases returns the leases that were lost since the last call.
 func (s *Scheduler) TakeLostLeases() (leases []protocol.LostLease) {
-	leases, s.lostLeases = s.lostLeases, nil
+	leases = s.lostLeases
+	s.lostLeases = nil
 	return leases
 }
 
@@ -74,25 +75,31 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 // isWaitingForOutage reports whether a file has failed for a whole transient timeout, and no other work advances either.
 // Each remaining range would otherwise count as work until it had waited for a timeout of its own.
 func (s *Scheduler) isWaitingForOutage(now time.Time) bool {
-	return !s.isCloning && len(s.workers) > 0 && now.Sub(s.activityTime) > outageTimeout &&
-		slices.ContainsFunc(s.ListBlocks(), func(block BlockedRange) bool {
-			return block.File != nil && block.File.HasAnswer(protocol.AnswerTransient) && now.Sub(block.Since) > outageTimeout
-		})
+	if s.isCloning || len(s.workers) == 0 {
+		return false
+	}
+	if now.Sub(s.activityTime) <= outageTimeout {
+		return false
+	}
+	return slices.ContainsFunc(s.ListBlocks(), func(block BlockedRange) bool {
+		return block.File != nil && block.File.HasAnswer(protocol.AnswerTransient) && now.Sub(block.Since) > outageTimeout
+	})
 }
 
 // ListSurplusWorkers returns the workers that a node without work can release:
 // the idle ones that exit when idle, beyond the two that stay for following and repair.
 func (s *Scheduler) ListSurplusWorkers() []string {
+	canExit := func(w *worker) bool { return len(w.leases) == 0 && w.exitsWhenIdle }
 	var surplus []string
 	keptCount := 0
 	for _, w := range s.workers {
-		if w.connected && !w.leaving && (len(w.leases) > 0 || !w.exitsWhenIdle) {
+		if w.isActive() && !canExit(w) {
 			keptCount++
 		}
 	}
 	for _, w := range s.workers {
 		switch {
-		case !w.connected || w.leaving || len(w.leases) > 0 || !w.exitsWhenIdle:
+		case !w.isActive(), !canExit(w):
 		case keptCount < followerCount:
 			keptCount++
 		default:

@@ -37,7 +37,8 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 	urgent := s.findUrgentRetry()
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
 		block := s.blocks[s.size.Index(l.Range.Last)]
-		if !l.isStalled(now) || l.isRetry && block != nil && block != urgent {
+		isRetryWithoutCopies := l.isRetry && block != nil && block != urgent
+		if !l.isStalled(now) || isRetryWithoutCopies {
 			markTaken(s.size.Index(l.settled+1), s.size.Index(l.Range.Last))
 		}
 	}

@@ -35,9 +35,12 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 			running = append(running, walk.Range)
 		}
 	}
+	if len(running) == 0 || len(failures) > 0 {
+		return false
+	}
 	anchors := s.config.Anchors
 	isMostlyUnanchored := anchors.CountLedgers() < anchors.GetHighest()/10*9
-	return len(running) > 0 && len(failures) == 0 && (isMostlyUnanchored || slices.ContainsFunc(running, s.anchorsDeepLevels))
+	return isMostlyUnanchored || slices.ContainsFunc(running, s.anchorsDeepLevels)
 }
 
 // anchorsDeepLevels reports whether a shallow chunk could start above walk before that has ended. The chunk reads
@@ -81,17 +84,20 @@ func (s *Scheduler) updateWalkBlock(ended *failure) {
 		return
 	}
 	lowest := failures[0]
-	if s.walkBlock != nil && s.walkBlock.walk.Anchor == lowest.Anchor && (s.walkBlock.part != nil || s.walkBlock.walk == lowest) {
-		return
+	if block := s.walkBlock; block != nil && block.walk.Anchor == lowest.Anchor {
+		if block.part != nil || block.walk == lowest {
+			return // Rounds observe it, or the failure is the same.
+		}
 	}
 	result := protocol.LeaseResult{Outcome: protocol.OutcomeNoGoodCopy, Message: lowest.Message, File: lowest.File}
 	result.Part = &protocol.Part{Kind: protocol.PartHeaders, Anchor: lowest.Anchor}
 	reporter := new(worker)
-	if ended != nil && ended.File != nil && ended.File.Path == lowest.File.Path { // The end of a walk may uncover another's failure.
+	if ended != nil && haveSamePath(ended.File, lowest.File) { // The end of a walk may uncover another's failure.
 		reporter = ended.lease.worker
 	}
 	s.walkBlock = newBlock(lowest.Since, &failure{result, &lease{worker: reporter, startTime: s.sourceChangeTime}})
-	s.walkBlock.walk, s.walkBlock.isConfirmed = lowest, s.walkBlock.part == nil
+	s.walkBlock.walk = lowest
+	s.walkBlock.isConfirmed = s.walkBlock.part == nil
 }
 
 // listWalkBlocks returns a block for each of listWalkFailures.

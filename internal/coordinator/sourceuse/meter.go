@@ -68,34 +68,39 @@ func (t *mirrorTotal) addFetchedBytes(process string, sizeBytes uint64) {
 		t.rates = map[string]processRate{}
 	}
 	rate := t.rates[process]
-	rate.reportedBytes, rate.hasReport = rate.reportedBytes+sizeBytes, true
-	t.BytesFetched, t.rates[process] = t.BytesFetched+sizeBytes, rate
+	rate.reportedBytes += sizeBytes
+	rate.hasReport = true
+	t.BytesFetched += sizeBytes
+	t.rates[process] = rate
 }
 
 // updateCondition applies the difference between two reports of a process. A completed file or piece is a success.
 // Received bytes are one only after a few errors, as in a long download, since a mirror may break off every reply.
 func (t *mirrorTotal) updateCondition(last, current *protocol.MirrorStats) {
 	if count := current.TransientErrors - last.TransientErrors; count > 0 {
-		t.LastError, t.failingSince = cmp.Or(current.LastError, t.LastError), cmp.Or(t.failingSince, time.Now())
+		t.LastError = cmp.Or(current.LastError, t.LastError)
+		t.failingSince = cmp.Or(t.failingSince, time.Now())
 		t.errorCount += count
 	}
 	if current.FilesVerified > last.FilesVerified || current.PiecesFetched > last.PiecesFetched {
-		t.errorCount, t.failingSince = 0, time.Time{}
+		t.errorCount = 0
+		t.failingSince = time.Time{}
 	} else if current.BytesFetched > last.BytesFetched && t.errorCount < minFailingErrors {
 		t.failingSince = time.Time{}
 	}
 }
 
+// ApplyStats adds the growth of a process's cumulative statistics to the totals.
 func (u *Meter) ApplyStats(process string, list []protocol.MirrorStats) {
 	if u.totals == nil {
-		u.totals, u.last = map[string]*mirrorTotal{}, map[statsKey]protocol.MirrorStats{}
+		u.totals = map[string]*mirrorTotal{}
+		u.last = map[statsKey]protocol.MirrorStats{}
 	}
 	for _, stats := range list {
 		key := statsKey{process, stats.URL}
 		last := u.last[key]
-		if stats.Requests < last.Requests || stats.BytesFetched < last.BytesFetched || stats.FilesVerified < last.FilesVerified ||
-			stats.PiecesFetched < last.PiecesFetched || stats.TransientErrors < last.TransientErrors || stats.RejectedCount < last.RejectedCount {
-			last = protocol.MirrorStats{} // the process has restarted
+		if hasRestarted(&last, &stats) {
+			last = protocol.MirrorStats{}
 		}
 		total := u.totals[stats.URL]
 		if total == nil {
@@ -123,7 +128,8 @@ func (u *Meter) ApplyStats(process string, list []protocol.MirrorStats) {
 				total.RejectedFiles = append(total.RejectedFiles[max(0, len(total.RejectedFiles)+1-maxListedFiles):], file)
 			}
 		}
-		stats.RejectedFiles, stats.LastError = nil, ""
+		stats.RejectedFiles = nil
+		stats.LastError = ""
 		u.last[key] = stats
 	}
 }
@@ -136,6 +142,7 @@ func (u *Meter) ApplyReport(process string, isFirst bool, list []protocol.Mirror
 	u.ApplyStats(process, list)
 }
 
+// ForgetProcess makes the next statistics of process count from zero.
 func (u *Meter) ForgetProcess(process string) {
 	maps.DeleteFunc(u.last, func(key statsKey, _ protocol.MirrorStats) bool { return key[0] == process })
 }
@@ -152,7 +159,8 @@ func (u *Meter) CopyStats() (totals []protocol.MirrorStats, last map[statsKey]pr
 
 // RestoreStats is the inverse of CopyStats.
 func (u *Meter) RestoreStats(totals []protocol.MirrorStats, last map[statsKey]protocol.MirrorStats) {
-	u.totals, u.last = map[string]*mirrorTotal{}, map[statsKey]protocol.MirrorStats{}
+	u.totals = map[string]*mirrorTotal{}
+	u.last = map[statsKey]protocol.MirrorStats{}
 	maps.Copy(u.last, last)
 	for _, stats := range totals {
 		stats.RejectedFiles = slices.Clone(stats.RejectedFiles)
@@ -160,11 +168,13 @@ func (u *Meter) RestoreStats(totals []protocol.MirrorStats, last map[statsKey]pr
 	}
 }
 
+// ListStatus returns the totals and the caps of each of mirrors.
 func (u *Meter) ListStatus(mirrors []protocol.MirrorConfig) []protocol.MirrorStatus {
 	isListed := map[string]bool{}
 	mirrors = slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) (isDuplicate bool) {
 		name := nodesettings.GetMirrorName(config.URL) // Sources of one name share their statistics, and the labels of their metrics.
-		isDuplicate, isListed[name] = isListed[name], true
+		isDuplicate = isListed[name]
+		isListed[name] = true
 		return isDuplicate
 	})
 	list := make([]protocol.MirrorStatus, len(mirrors))
@@ -174,9 +184,11 @@ func (u *Meter) ListStatus(mirrors []protocol.MirrorConfig) []protocol.MirrorSta
 			list[i] = total.MirrorStatus
 			list[i].FailingSince = total.failingSince
 		}
-		list[i].MaxConcurrency, list[i].MaxMbitPerSecond = config.MaxConcurrency, config.MaxMbitPerSecond
+		list[i].MaxConcurrency = config.MaxConcurrency
+		list[i].MaxMbitPerSecond = config.MaxMbitPerSecond
 		list[i].MaxClusterConcurrency = config.MaxClusterConcurrency
-		list[i].URL, list[i].RejectedFiles = name, append([]protocol.RejectedFile{}, list[i].RejectedFiles...)
+		list[i].URL = name
+		list[i].RejectedFiles = append([]protocol.RejectedFile{}, list[i].RejectedFiles...)
 	}
 	return list
 }
@@ -186,18 +198,21 @@ func (u *Meter) UpdateRates(elapsed time.Duration) {
 	for _, total := range u.totals {
 		total.BytesPerSecond = 0
 		for process, rate := range total.rates {
-			if rate.elapsed += elapsed; rate.hasReport || rate.elapsed >= timers.RateWindow {
+			rate.elapsed += elapsed
+			if rate.hasReport || rate.elapsed >= timers.RateWindow {
 				weight := min(1, rate.elapsed.Seconds()/timers.RateWindow.Seconds())
 				rate = processRate{bytesPerSecond: (1-weight)*rate.bytesPerSecond + weight*float64(rate.reportedBytes)/rate.elapsed.Seconds()}
 			}
 			total.BytesPerSecond += rate.bytesPerSecond
-			if total.rates[process] = rate; rate.bytesPerSecond == 0 {
+			total.rates[process] = rate
+			if rate.bytesPerSecond == 0 {
 				delete(total.rates, process)
 			}
 		}
 	}
 }
 
+// SumBytes returns the bytes fetched from all sources.
 func (u *Meter) SumBytes() (sizeBytes uint64) {
 	for _, total := range u.totals {
 		sizeBytes += total.BytesFetched
@@ -268,4 +283,18 @@ func (u *Meter) PruneAbsentWorkers(isConnected func(name string) bool) {
 	if len(u.last)-len(present) > maxAbsentStats {
 		u.last = present
 	}
+}
+
+// hasRestarted reports whether a counter of a process has fallen from last to current.
+func hasRestarted(last, current *protocol.MirrorStats) bool {
+	listCounters := func(s *protocol.MirrorStats) [6]uint64 {
+		return [...]uint64{s.Requests, s.BytesFetched, s.FilesVerified, s.PiecesFetched, s.TransientErrors, s.RejectedCount}
+	}
+	previous := listCounters(last)
+	for index, count := range listCounters(current) {
+		if count < previous[index] {
+			return true
+		}
+	}
+	return false
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/coordinator/nodesettings"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -86,9 +88,7 @@ func TestSavedCountersDoNotGrowWithWorkerRestarts(t *testing.T) {
 	use.PruneAbsentWorkers(func(name string) bool { return name == "running" })
 	_, lastStats := use.CopyStats()
 	encoded, err := transport.Codec{}.Marshal(lastStats)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if len(encoded) > maxSizeBytes {
 		t.Errorf("size of the counters: expected at most %d bytes, actual %d", maxSizeBytes, len(encoded))
 	}

@@ -66,7 +66,9 @@ func appendReceipt(joined, next *chain.Receipt) {
 	}
 	joined.CheckpointDigests = append(joined.CheckpointDigests, next.CheckpointDigests...)
 	joined.Fingerprints = appendFingerprints(joined.Fingerprints, joined.Range.Count(), next.Fingerprints)
-	joined.Range.Last, joined.End, joined.CloseTime = next.Range.Last, next.End, next.CloseTime
+	joined.Range.Last = next.Range.Last
+	joined.End = next.End
+	joined.CloseTime = next.CloseTime
 	joined.TransactionCount += next.TransactionCount
 	for _, run := range next.Provenance {
 		joined.Provenance = chain.AppendProvenance(joined.Provenance, run)
@@ -130,7 +132,9 @@ func (s *Stitcher) compareDigests(joined *chain.Receipt, path []*chain.Receipt, 
 		expected, isKnown := s.getDigest(index)
 		switch {
 		case fixed.Ledger > 0 && fixed.Ledger.CheckpointIndex() == index:
-			ledger, expected, isKnown = fixed.Ledger, fixed.ContentDigest, true
+			ledger = fixed.Ledger
+			expected = fixed.ContentDigest
+			isKnown = true
 			if receipt := findReceipt(path, ledger); s.NeedsRunningDigest(receipt.Range) {
 				actual = chain.ComputeContentDigest(previous, evidence.RunningDigest)
 			} else if receipt.Range.Last == ledger {
@@ -145,7 +149,9 @@ func (s *Stitcher) compareDigests(joined *chain.Receipt, path []*chain.Receipt, 
 				MayBeEarlier: s.provenCount < len(s.receipts) && first >= len(s.digests),
 			}
 		}
-		if previous, digests = digest, append(digests, digest); isKnown {
+		previous = digest
+		digests = append(digests, digest)
+		if isKnown {
 			compared = ledger
 		}
 	}

@@ -53,7 +53,8 @@ func (s *Stitcher) GetTailDigests(last chain.Sequence) TailDigests {
 // Up to the floor they stand in for those that the receipts lack, while they agree with the stitched ones.
 func (s *Stitcher) AddRecordedDigests(start int, digests []chain.Hash) {
 	if s.continuesDigests(start, digests) && (!s.continuesDigests(s.recordedStart, s.recorded) || start+len(digests) > s.recordedStart+len(s.recorded)) {
-		s.recordedStart, s.recorded = start, digests
+		s.recordedStart = start
+		s.recorded = digests
 	}
 }
 

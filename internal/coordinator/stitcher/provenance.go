@@ -12,8 +12,10 @@ import (
 func (s *Stitcher) ListProvenance(last chain.Sequence, limit int, defaultMethod chain.Method) (runs []chain.Provenance) {
 	last, next := min(last, s.watermark.Ledger), chain.Sequence(1)
 	add := func(run chain.Provenance) {
-		if run.Range.Last = min(run.Range.Last, last); run.Range.Count() > 0 {
-			runs, next = chain.AppendProvenance(runs, run), run.Range.Last+1
+		run.Range.Last = min(run.Range.Last, last)
+		if run.Range.Count() > 0 {
+			runs = chain.AppendProvenance(runs, run)
+			next = run.Range.Last + 1
 		}
 	}
 	for _, run := range s.provenance {
@@ -38,7 +40,8 @@ func (s *Stitcher) AppendFloorProvenance(runs []chain.Provenance, last chain.Seq
 			runs = appendProvenanceWithin(runs, receipt.Provenance, remaining)
 			remaining.First = max(remaining.First, receipt.Range.Last+1)
 		}
-		runs, next = appendProvenanceWithin(runs, s.tailProvenance, remaining), remaining.Last+1
+		runs = appendProvenanceWithin(runs, s.tailProvenance, remaining)
+		next = remaining.Last + 1
 	}
 	return runs[:min(len(runs), limit)]
 }

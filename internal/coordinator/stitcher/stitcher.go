@@ -82,7 +82,10 @@ func (s *Stitcher) GetProvenReceipts() []*chain.Receipt { return s.receipts[:s.p
 func (s *Stitcher) DiscardUnproven() {
 	s.receipts = slices.Clip(s.GetProvenReceipts())
 	s.digests = slices.Clip(s.digests[:s.size.Range(s.provenCount).First.CheckpointIndex()])
-	s.provenance, s.watermark, s.transactionCount, s.tailTransactions = nil, chain.Watermark{}, 0, 0
+	s.provenance = nil
+	s.watermark = chain.Watermark{}
+	s.transactionCount = 0
+	s.tailTransactions = 0
 	for _, receipt := range s.receipts {
 		s.extendProvenance(receipt)
 		last := receipt.Range.Last
@@ -113,7 +116,9 @@ func (s *Stitcher) ExtendWithEvidence(evidence Evidence, path ...*chain.Receipt)
 	}
 	last, contentDigest := joined.Range.Last, digests[len(digests)-1]
 	recorded, _ := s.getDigest(last.CheckpointIndex())
-	isProven := last >= s.floor.Ledger || recorded == contentDigest || evidence.IsMarked && s.provenCount == len(s.receipts)
+	hasKnownDigest := last >= s.floor.Ledger || recorded == contentDigest
+	continuesMarks := evidence.IsMarked && s.provenCount == len(s.receipts)
+	isProven := hasKnownDigest || continuesMarks
 	if !last.IsCheckpoint() {
 		digests = digests[:len(digests)-1]
 	}

@@ -78,7 +78,8 @@ func (d *digestSender) fillCommand(command *protocol.StoreCommand, digests []cha
 		if d.hasCompared && d.isLeftToPeers(held.count, digests) {
 			return false
 		}
-		d.uncompared, d.hasCompared = nil, true
+		d.uncompared = nil
+		d.hasCompared = true
 		d.sentCount = 0
 		if held.count <= len(digests) && d.stitchedChecksum.computeChecksum(digests, held.count) == held.sum {
 			d.sentCount = held.count
@@ -91,12 +92,13 @@ func (d *digestSender) fillCommand(command *protocol.StoreCommand, digests []cha
 	}
 	if end := min(len(digests), start+limit); start < end {
 		d.sentCount = end
-		command.State.DigestStart, command.State.Digests = start, digests[start:end]
+		command.State.DigestStart = start
+		command.State.Digests = digests[start:end]
 	}
 	return d.sentCount < len(digests) && !d.isLeftToPeers(d.sentCount, digests)
 }
 
-// selectDigestReceivers selects the receiverStoreCount working stores with the most digests, so the choice is stable.
+// selectDigestReceivers selects the session.ReceiverStoreCount working stores with the most digests, so the choice is stable.
 func (s *Set) selectDigestReceivers() {
 	var sessions []*Session
 	for name := range s.members {

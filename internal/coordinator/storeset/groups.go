@@ -23,7 +23,7 @@ func decodeGroups(record *protocol.Record) (groups []placement.Group) {
 }
 
 // PlanGroupChange returns the table's home groups for the record, once after each change, and otherwise nil.
-// It waits until they have been stable for failoverDelay, since stores come and go together.
+// It waits until they have been stable for timers.FailoverDelay, since stores come and go together.
 func (s *Set) PlanGroupChange(now time.Time) (recorded []protocol.RecordedGroup) {
 	groups := s.prefix.Table.GetHomeGroups()
 	if !reflect.DeepEqual(groups, s.homeGroups) {

@@ -64,7 +64,8 @@ func (s *Set) PlanDrain(name string, replicaCount int, discardsLastCopies bool) 
 	}
 	isConnected := s.sessions[name] != nil
 	// The command repeats its request until the store has left.
-	if store.State == protocol.MemberRemoved || store.State == protocol.MemberDraining && isConnected {
+	isUnderWay := store.State == protocol.MemberDraining && isConnected
+	if store.State == protocol.MemberRemoved || isUnderWay {
 		return func(*protocol.Record) error { return nil }, nil
 	}
 	// A running store must not be taken for a gone one. The caller tries again.
@@ -156,7 +157,8 @@ func (s *Set) UpdateDrains() {
 	for _, store := range s.members {
 		// The ledgers that are not stitched again yet may be in the inventory that is on the way.
 		awaitsInventory := store.Condition == inventory.Unknown && p.Stitcher.GetWatermark().Ledger < p.Floor.Ledger
-		store.isDispensable = store.Draining && !awaitsInventory && p.IsAvailable() && p.Table.IsDispensable(store.Store)
+		isInventoryKnown := !awaitsInventory && p.IsAvailable()
+		store.isDispensable = store.Draining && isInventoryKnown && p.Table.IsDispensable(store.Store)
 	}
 }
 
@@ -172,7 +174,9 @@ func (s *Set) PlanRemovals() (drainedNames, resumedNames []string) {
 		if s.isNeededAgain(name) {
 			resumedNames = append(resumedNames, name)
 		}
-		store.isRemovalProposed = isDue || store.isRemovalProposed && state == protocol.MemberRemoved
+		if state != protocol.MemberRemoved {
+			store.isRemovalProposed = isDue
+		}
 		s.prefix.Table.SetLeaving(store.Store, isDue || state == protocol.MemberRemoved)
 	}
 	return drainedNames, resumedNames

@@ -17,8 +17,8 @@ func (s *Set) ExecuteRepairs(now time.Time, uploads []chain.Range, isIdle bool) 
 	s.prefix.Table.SetSyncing(!isIdle)
 	actions := s.prefix.Table.Plan(now, s.prefix.Floor.Ledger)
 	for _, action := range actions {
-		session := s.sessions[action.Store.Name]
-		if session == nil || session.member == nil || action.Store.Condition != inventory.Connected {
+		session := s.getSession(action.Store.Name)
+		if session == nil || action.Store.Condition != inventory.Connected {
 			continue
 		}
 		switch pending := &session.pending; action.Kind {

@@ -98,7 +98,8 @@ func (s *Session) setMember(store *member) {
 	case store != nil && s.isInventoryRequested:
 		s.End(errRejoining)
 	default:
-		if s.member = store; store != nil {
+		s.member = store
+		if store != nil {
 			store.build = s.Build
 			s.stores.prefix.Table.SetZone(store.Store, s.Zone)
 		}
@@ -109,6 +110,7 @@ func (s *Session) setMember(store *member) {
 // canSendInventory reports whether the store is connected and can open its directory. A nil s is allowed.
 func (s *Session) canSendInventory() bool { return s != nil && !s.disk.HasInitializationFailure }
 
+// Disconnect removes the session from its set, unless another has replaced it. The cause is nil if the leadership has ended.
 func (s *Session) Disconnect(now time.Time, cause error) {
 	set, name := s.stores, s.address.Name
 	if set.sessions[name] != s {
@@ -126,12 +128,15 @@ func (s *Session) Disconnect(now time.Time, cause error) {
 	}
 }
 
+// ApplyReport records the next report of the process.
 func (s *Session) ApplyReport(now time.Time, report *protocol.StoreReport) {
 	set, store := s.stores, s.member
 	if report.Hello == nil {
 		set.outputs.Waits.AddStoreWaits(s.waits, report.Waits)
 	}
-	s.reportTime, s.waits, s.disk = now, report.Waits, report.Disk
+	s.reportTime = now
+	s.waits = report.Waits
+	s.disk = report.Disk
 	s.peers = cmp.Or(report.Peers, s.peers)
 	s.prepared = max(s.prepared, report.Prepared)
 	if report.Prepared > 0 || report.InventoryComplete || len(report.Changes)+len(report.Reads.Ledgers)+len(report.Reads.Verified) > 0 {
@@ -148,7 +153,9 @@ func (s *Session) ApplyReport(now time.Time, report *protocol.StoreReport) {
 		s.Problems = report.Problems
 		return
 	}
-	s.Problems, store.FreeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
+	s.Problems = report.Problems
+	store.FreeBytes = report.FreeBytes
+	store.StoredBytes = report.StoredBytes
 	store.disk = report.Disk
 	store.HasSlowDisk = report.Disk.IsSlow
 	store.HasFailingDisk = report.Disk.IsFailing()
@@ -159,7 +166,8 @@ func (s *Session) ApplyReport(now time.Time, report *protocol.StoreReport) {
 		set.prefix.Table.EndVerification(now, store.Store, result.Range, result.IsIntact)
 	}
 	for _, result := range report.Copied {
-		if set.prefix.Table.EndCopy(now, store.Store, result.Range) && result.Failure != "" {
+		wasPending := set.prefix.Table.EndCopy(now, store.Store, result.Range)
+		if wasPending && result.Failure != "" {
 			set.outputs.Logger.Info("segment copy failed", "store", store.Name, "range", result.Range, "error", result.Failure)
 			startTime := now
 			if previous := store.copyFailure; previous != nil && set.prefix.Table.AwaitsCopy(store.Store, *previous.Range) {
@@ -175,7 +183,8 @@ func (s *Session) ApplyReport(now time.Time, report *protocol.StoreReport) {
 
 func (s *Session) applySegments(now time.Time, report *protocol.StoreReport) {
 	p, store := s.stores.prefix, s.member.Store
-	s.held, s.changes = append(s.held, report.Held...), append(s.changes, report.Changes...)
+	s.held = append(s.held, report.Held...)
+	s.changes = append(s.changes, report.Changes...)
 	s.recorded = append(s.recorded, report.Digests...)
 	var previousCopies []chain.Range
 	if report.InventoryComplete {
@@ -192,7 +201,8 @@ func (s *Session) applySegments(now time.Time, report *protocol.StoreReport) {
 			s.pending.Removals.Foreign = append(s.pending.Removals.Foreign, foreign...)
 			s.Wake.Notify()
 		}
-		s.held, s.changes = nil, nil
+		s.held = nil
+		s.changes = nil
 	}
 	if lost := slices.DeleteFunc(previousCopies, func(ledgers chain.Range) bool { return p.Table.HasCopy(store, ledgers) }); len(lost) > 0 {
 		p.AddProblem(now, protocol.Problem{
@@ -206,6 +216,7 @@ func (s *Session) applySegments(now time.Time, report *protocol.StoreReport) {
 	}
 }
 
+// BuildCommand returns the next command, with everything that is queued.
 func (s *Session) BuildCommand() *protocol.StoreCommand {
 	set, name := s.stores, s.address.Name
 	if s.member == nil {
@@ -232,7 +243,7 @@ func (s *Session) BuildCommand() *protocol.StoreCommand {
 }
 
 // selectDigestStart returns protocol.InventoryRequest.DigestsFrom. The stores' lists are equal but for their
-// lengths, so it is the end of this store's once receiverStoreCount others with as many digests were asked.
+// lengths, so it is the end of this store's once session.ReceiverStoreCount others with as many digests were asked.
 func (s *Session) selectDigestStart() int {
 	start, askedCount := max(len(s.stores.prefix.Stitcher.GetDigests())-1, 0), 0
 	for _, other := range s.stores.sessions {
@@ -315,10 +326,14 @@ func (s *Session) isInaccessible() bool {
 	}
 	hasPeer := false
 	for _, other := range s.stores.sessions {
-		if other == s || other.member == nil || other.member.Condition != inventory.Connected || other.peers == nil {
+		if other == s || other.member == nil {
 			continue
 		}
-		if hasPeer = true; slices.Contains(other.peers.Reached, s.address) {
+		if other.member.Condition != inventory.Connected || other.peers == nil {
+			continue
+		}
+		hasPeer = true
+		if slices.Contains(other.peers.Reached, s.address) {
 			return false
 		}
 	}

@@ -143,6 +143,7 @@ func (s *Set) wakeSessions() {
 	}
 }
 
+// SetCondition sends condition to the stores if it has changed.
 func (s *Set) SetCondition(condition *protocol.WatermarkReply) {
 	if s.condition == nil || *s.condition != *condition {
 		s.condition = condition
@@ -282,9 +283,13 @@ func (s *Set) IsSettled(now time.Time) bool {
 	if s.prefix.AwaitsLedgerHashes() {
 		return false
 	}
-	return connectedCount == len(s.members) || age > timers.StoreGrace && 2*connectedCount >= len(s.members)
+	if connectedCount == len(s.members) {
+		return true
+	}
+	return age > timers.StoreGrace && 2*connectedCount >= len(s.members)
 }
 
+// CountConnected returns the number of members with a session.
 func (s *Set) CountConnected() (count int) {
 	for name := range s.members {
 		if s.getSession(name) != nil {

@@ -96,7 +96,7 @@ func (s *Set) CheckWritable(replicaCount int, excludedName string) error {
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		switch store := s.members[name]; {
 		case name == excludedName:
-		case s.getSession(name) == nil || store.Draining || store.DiskFull || store.disk.HasWriteFailure:
+		case s.getSession(name) == nil, store.Draining, store.DiskFull, store.disk.HasWriteFailure:
 			others = append(others, name)
 		default:
 			writableCount++

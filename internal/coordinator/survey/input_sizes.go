@@ -43,7 +43,8 @@ func (s *Survey) MeasureInput(ctx context.Context) *scheduler.Estimate {
 		})
 	}
 	_ = requests.Wait() // a failure only leaves out its sample
-	if sizes = slices.DeleteFunc(sizes, func(size inputSize) bool { return size.sizeBytes <= 0 }); 2*len(sizes) <= len(s.samples) {
+	sizes = slices.DeleteFunc(sizes, func(size inputSize) bool { return size.sizeBytes <= 0 })
+	if 2*len(sizes) <= len(s.samples) {
 		return nil
 	}
 	return new(newInputEstimate(sizes))
@@ -63,7 +64,8 @@ func newInputEstimate(sizes []inputSize) scheduler.Estimate {
 	for _, size := range sizes {
 		fileCount := float64(size.checkpoint-previous.checkpoint) / chain.CheckpointLedgers
 		work += fileCount * float64(previous.sizeBytes+size.sizeBytes) / 2 / BytesPerWork
-		load, previous = append(load, scheduler.LoadSample{Ledger: size.checkpoint, Operations: work}), size
+		load = append(load, scheduler.LoadSample{Ledger: size.checkpoint, Operations: work})
+		previous = size
 	}
 	return scheduler.NewEstimate(load)
 }

@@ -26,7 +26,8 @@ func newHeaderSample(ledgers []chain.Ledger) *headerSample {
 			return nil
 		}
 		if count, isKnown := countOperations(&sample.Header, &header); isKnown && index > 0 {
-			operations, ledgerCount = operations+count, ledgerCount+1
+			operations += count
+			ledgerCount++
 		}
 		sample.Header = header
 	}
@@ -51,7 +52,8 @@ func listLoadSamples(samples []*headerSample) (load []scheduler.LoadSample) {
 			count = (previousDensity + densities[index]) / 2 * float64(sample.Sequence-previous.Sequence)
 		}
 		previousDensity = densities[index]
-		total, previous = total+count, sample
+		total += count
+		previous = sample
 		load = append(load, scheduler.LoadSample{Ledger: sample.Sequence, Operations: total})
 	}
 	return load

@@ -44,7 +44,8 @@ func (s *Survey) sampleSnapshots(ctx context.Context, estimate scheduler.Estimat
 	var samples []scheduler.SnapshotSample
 	for range pendingCount {
 		if sample := <-results; sample.SizeBytes > 0 {
-			if samples = append(samples, sample); len(samples) == snapshotSampleCount/2 {
+			samples = append(samples, sample)
+			if len(samples) == snapshotSampleCount/2 {
 				time.AfterFunc(time.Since(startTime)/2, cancel)
 			}
 		}
@@ -65,7 +66,8 @@ func (s *Survey) measureSnapshot(ctx context.Context, checkpoint chain.Sequence)
 			if !hash.IsZero() {
 				group.Go(func() error {
 					sizeBytes, err := s.pool.GetSize(ctx, archive.File{Category: archive.CategoryBucket, Bucket: hash})
-					if totalBytes.Add(max(sizeBytes, 0)); level+offset < s.options.RemoteLevel {
+					totalBytes.Add(max(sizeBytes, 0))
+					if level+offset < s.options.RemoteLevel {
 						shallowBytes.Add(max(sizeBytes, 0))
 					}
 					return err
@@ -86,7 +88,8 @@ func (s *Survey) findShallowRange() (shallow chain.Range) {
 		if level == 0 || bucketlist.HasShadows(sample.Version) {
 			continue
 		}
-		if shallow.Last = sample.Sequence; index == len(s.samples)-1 {
+		shallow.Last = sample.Sequence
+		if index == len(s.samples)-1 {
 			shallow.Last = math.MaxUint32
 		}
 		if shallow.First == 0 { // The local levels lose their shadows with the second spill into the first deep one.

@@ -1,6 +1,7 @@
 package workerset
 
 import (
+	"slices"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
@@ -24,7 +25,11 @@ func (s *Set) getCloneInput() cloneInput {
 // range from first, and the whole checkpoint of next. Other growth is ignored, so that a halt beside a following source settles.
 func (c cloneInput) extends(previous cloneInput, first, next chain.Sequence) bool {
 	isNew := func(ledger chain.Sequence) bool { return previous.end < ledger && ledger <= c.end }
-	return isNew(first) || isNew(next) || isNew(next.Checkpoint()) || c.end >= first && c.hasDigests && !previous.hasDigests
+	if slices.ContainsFunc([]chain.Sequence{first, next, next.Checkpoint()}, isNew) {
+		return true
+	}
+	hasNewDigests := c.hasDigests && !previous.hasDigests
+	return c.end >= first && hasNewDigests
 }
 
 // addCloneFields completes a lease of the scheduler with what a clone adds to it.
@@ -35,7 +40,8 @@ func (s *Set) addCloneFields(lease *protocol.Lease) {
 	if lease.Kind == protocol.LeaseWalk {
 		return
 	}
-	if lease.UnprovenStates = s.prefix.ListUnprovenStates(lease.Range); len(lease.CloneSources) > 0 {
+	lease.UnprovenStates = s.prefix.ListUnprovenStates(lease.Range)
+	if len(lease.CloneSources) > 0 {
 		lease.CloneDigests = s.prefix.Clones.SelectInputDigests(lease.Range)
 		lease.CloneDigests.IsPending = s.AwaitsDigests
 	}
@@ -49,7 +55,8 @@ func (w *Session) applyCloneReport(now time.Time, report *protocol.WorkerReport)
 	} else {
 		s.ClonedBytes += report.Clone.FetchedBytes - w.clonedBytes
 	}
-	if w.clonedBytes = report.Clone.FetchedBytes; !report.Leaving {
+	w.clonedBytes = report.Clone.FetchedBytes
+	if !report.Leaving {
 		planner.ApplyReport(now, w.name, &report.Clone)
 	}
 	if len(report.Clone.Results) > 0 {

@@ -41,12 +41,14 @@ func (s *Set) Connect(now time.Time, current *Session, report *protocol.WorkerRe
 	current.ApplyReport(now, report)
 }
 
+// ApplyReport records the next report of the process.
 func (w *Session) ApplyReport(now time.Time, report *protocol.WorkerReport) {
 	s := w.workers
 	if report.Hello == nil {
 		s.outputs.Waits.AddWorkerWaits(w.waits, report.Waits)
 	}
-	w.Problems, w.waits = report.Problems, report.Waits
+	w.Problems = report.Problems
+	w.waits = report.Waits
 	for _, warning := range report.Warnings {
 		if warning.Party == protocol.PartyMirror { // The sources still differ.
 			s.outputs.Problems.Add(now, warning, nil)
@@ -81,10 +83,12 @@ func (w *Session) logResult(now time.Time, result *protocol.LeaseResult) {
 	}
 }
 
+// BuildCommand returns the next command, with everything that is queued.
 func (w *Session) BuildCommand() *protocol.WorkerCommand {
 	command := w.pending
 	w.pending = protocol.WorkerCommand{}
-	if command.Settings, command.Stores = w.TakeUpdates(w.workers.distribution); command.Settings != nil {
+	command.Settings, command.Stores = w.TakeUpdates(w.workers.distribution)
+	if command.Settings != nil {
 		command.Settings = new(*command.Settings)
 		command.Settings.CloneSources = nil // A worker gets the URLs, which may hold a token, only with a lease that needs them.
 	}
@@ -94,6 +98,7 @@ func (w *Session) BuildCommand() *protocol.WorkerCommand {
 	return &command
 }
 
+// Disconnect removes the session from its set, unless another has replaced it. The cause is nil if the leadership has ended.
 func (w *Session) Disconnect(now time.Time, cause error) {
 	if s := w.workers; s.sessions[w.name] == w {
 		delete(s.sessions, w.name)

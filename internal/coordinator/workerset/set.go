@@ -113,7 +113,10 @@ func (s *Set) IsAdopting(now time.Time, isColdStart bool) bool {
 	if isColdStart {
 		wait = coldWorkerWait
 	}
-	return now.Sub(s.options.StartTime) < wait && (s.options.ExpectedCount == 0 || len(s.sessions) < s.options.ExpectedCount)
+	if now.Sub(s.options.StartTime) >= wait {
+		return false
+	}
+	return s.options.ExpectedCount == 0 || len(s.sessions) < s.options.ExpectedCount
 }
 
 // StartScheduling adopts the results of the survey.
@@ -141,7 +144,8 @@ func (s *Set) Schedule(now time.Time, reservedThrough chain.Sequence) {
 	if hasOtherSources || input.extends(s.scheduledInput, size.Range(size.Index(next)).First, next) {
 		s.Scheduler.RetryBlocks(now)
 	}
-	s.scheduledSettings, s.scheduledInput = s.distribution.Settings, input
+	s.scheduledSettings = s.distribution.Settings
+	s.scheduledInput = input
 	s.Scheduler.SetSuspended(s.AnchorConflict != nil)
 	s.Scheduler.ReserveThrough(reservedThrough)
 	s.Scheduler.SetVerifiedCheckpoint(s.VerifiedCheckpoint)
@@ -166,7 +170,8 @@ func (s *Set) Schedule(now time.Time, reservedThrough chain.Sequence) {
 			if action.IsNew {
 				w.Fetcher.LeaseTime = now
 			}
-			w.pending.Leases, w.noWorkLeft = append(w.pending.Leases, action.Lease), false
+			w.pending.Leases = append(w.pending.Leases, action.Lease)
+			w.noWorkLeft = false
 		}
 		w.Wake.Notify()
 	}
@@ -194,6 +199,7 @@ func (s *Set) ReleaseWorkers(isIdle bool) {
 	}
 }
 
+// ListStatus returns the scheduler's workers, with the version and the zone of each connected one.
 func (s *Set) ListStatus() []protocol.WorkerStatus {
 	list := s.Scheduler.ListWorkers()
 	for index, worker := range list {
@@ -205,6 +211,7 @@ func (s *Set) ListStatus() []protocol.WorkerStatus {
 	return list
 }
 
+// ListProblems returns the errors of the workers, of the anchors and of the scheduler.
 func (s *Set) ListProblems() (problems []protocol.Problem) {
 	for _, name := range slices.Sorted(maps.Keys(s.sessions)) {
 		problems = append(problems, s.sessions[name].Problems...)
@@ -218,4 +225,5 @@ func (s *Set) ListProblems() (problems []protocol.Problem) {
 	return append(problems, s.Scheduler.ListProblems()...)
 }
 
+// IsConnected reports whether the worker name has a session.
 func (s *Set) IsConnected(name string) bool { return s.sessions[name] != nil }
