@@ -3,8 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -16,7 +14,6 @@ import (
 	"ledgersync/internal/store/localdisk"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
-	"ledgersync/internal/wire/storeclient"
 )
 
 const (
@@ -113,10 +110,11 @@ func (q *copyQueue) takeResults() (results []protocol.CopyResult) {
 
 // startCopy fetches a segment in the background. A copy that has not begun when
 // sessionContext ends is dropped, since the next leader plans its own.
-func (s *server) startCopy(sessionContext context.Context, segments *segmentstore.Store, request protocol.CopyRequest) {
+func (s *session) startCopy(sessionContext context.Context, segments *segmentstore.Store, request protocol.CopyRequest) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	task := &copyTask{cancel}
-	if !s.copies.addTask(request.Range, task) {
+	isNew := s.copies.addTask(request.Range, task)
+	if !isNew {
 		cancel()
 		return
 	}
@@ -126,30 +124,11 @@ func (s *server) startCopy(sessionContext context.Context, segments *segmentstor
 		defer detach()
 		err := s.copies.runCopy(ctx, func() error {
 			detach()
-			return s.copySegment(ctx, segments, request)
+			return s.transfers.copySegment(ctx, segments, request)
 		})
 		s.copies.finishTask(request.Range, task, err)
 		if err != nil {
 			s.requestReport()
 		}
 	})
-}
-
-// copySegment asks each source at most once, and returns the error of the last.
-func (s *server) copySegment(ctx context.Context, segments *segmentstore.Store, request protocol.CopyRequest) (err error) {
-	for _, source := range request.Sources {
-		if segments.Holds(request.Range) || ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if err = s.copyObjects(ctx, segments, source.Address, request.Range); err == nil {
-			err = s.client.FetchSegment(ctx, source.Address, request.Range, func(content io.Reader, sizeBytes int64) error {
-				return s.putSegment(segments, originCopy, content, sizeBytes)
-			})
-		}
-		if err == nil || errors.Is(err, storeclient.ErrDiskFull) || localdisk.IsWriteFailure(err) {
-			return err
-		}
-		err = fmt.Errorf("fetch from %s: %w", source.Name, err)
-	}
-	return err
 }

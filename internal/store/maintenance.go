@@ -1,12 +1,14 @@
 package store
 
 import (
+	"context"
 	"io"
 	"time"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/store/reader"
+	"ledgersync/internal/store/bucketserver"
+	"ledgersync/internal/store/credit"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 )
@@ -22,16 +24,37 @@ const (
 )
 
 func (s *server) startMaintenance() {
-	s.startPeriodic(flushInterval, s.releaseFoundFiles)
+	s.startPeriodic(flushInterval, func(segments *segmentstore.Store) { s.found.releaseFiles(s.ctx, segments, s.replicas) })
 	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) { segments.Foreign.ReportNewFiles() })
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
 	s.startPeriodic(flushInterval, (*segmentstore.Store).FlushChecksums)
-	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
+	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) {
+		segments.RecheckSuspects(s.ctx, func(ledgers chain.Range) bool { return s.replicas.isReplaced(s.ctx, ledgers) })
+	})
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchMarks(s.ctx) })
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchDigests(s.ctx) })
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.reader.ProbePeers(s.ctx) })
-	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) {
+	s.startMigrations()
+	s.background.Go(func() { s.reader.MaintainShard(s.ctx, s.logger) })
+	// A pass over the segments may take hours, so the cheap checks do not wait for it.
+	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
+		segments.ReconcileDirectory(s.ctx, s.replicas.getReplicatedLedger)
+		s.buckets.Cache.EvictIdle(bucketserver.IdleTimeout)
+	})
+	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
+		sink := idleWriter{s.ctx, s.credits, segmentstore.NewScrubSink(s.ctx, s.options.ScrubBytesPerSecond)}
+		// Both report the damage that they find through their callbacks.
+		_ = segments.ScrubIndex(s.ctx, sink)
+		_ = s.buckets.Cache.Scrub(s.ctx, sink)
+		segments.ScrubSegments(s.ctx, sink)
+		s.metrics.scrubPasses.Inc()
+	})
+}
+
+// startMigrations upgrades, in the background, what earlier releases have stored.
+func (s *server) startMigrations() {
+	s.startPeriodic(recheckInterval, func(*segmentstore.Store) {
 		if count := s.converter.ConvertSegments(s.ctx); count > 0 {
 			s.logger.Info("segments converted to the present format", "count", count, "remaining", s.converter.CountUnconverted())
 		}
@@ -39,21 +62,8 @@ func (s *server) startMaintenance() {
 			wait.Sleep(s.ctx, s.options.ScrubInterval)
 		}
 	})
-	s.startMergeProofs()
-	s.background.Go(func() { s.reader.MaintainShard(s.ctx, s.logger) })
-	// A pass over the segments may take hours, so the cheap checks do not wait for it.
-	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
-		segments.ReconcileDirectory(s.ctx, s.getReplicatedLedger)
-		s.bucketCache.EvictIdle(bucketIdleTimeout)
-	})
-	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
-		sink := idleWriter{s, segmentstore.NewScrubSink(s.ctx, s.options.ScrubBytesPerSecond)}
-		// Both report the damage that they find through their callbacks.
-		_ = segments.ScrubIndex(s.ctx, sink)
-		_ = s.bucketCache.Scrub(s.ctx, sink)
-		segments.ScrubSegments(s.ctx, sink)
-		s.metrics.scrubPasses.Inc()
-	})
+	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) { s.mergeProver.ProveSegments(s.ctx, segments) })
+	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.problems.reportDiskError(s.mergeProver.FlushMarks()) })
 }
 
 // startPeriodic runs task with interval between the runs, once the store has an identity.
@@ -65,7 +75,7 @@ func (s *server) startPeriodic(interval time.Duration, task func(*segmentstore.S
 				return
 			case <-time.After(interval):
 			}
-			if segments := s.segments.Load(); segments != nil {
+			if segments := s.segments.GetStore(); segments != nil {
 				task(segments)
 			}
 		}
@@ -74,48 +84,24 @@ func (s *server) startPeriodic(interval time.Duration, task func(*segmentstore.S
 
 // flushState writes what is persisted lazily. It writes nothing if nothing changed.
 func (s *server) flushState() {
-	if segments := s.segments.Load(); segments != nil {
-		s.reportDiskError(segments.FlushMarks())
-		s.reportDiskError(s.digests.Flush())
-		s.reportDiskError(s.directory.SaveCommitted(s.reader.GetReportedLedger()))
+	if segments := s.segments.GetStore(); segments != nil {
+		s.problems.reportDiskError(segments.FlushMarks())
+		s.problems.reportDiskError(s.digests.Flush())
+		s.problems.reportDiskError(s.directory.SaveCommitted(s.reader.GetReportedLedger()))
 	}
 }
-
-// isReplaced reports whether other stores have just verified all replicas of the stitched content of ledgers.
-func (s *server) isReplaced(ledgers chain.Range) bool {
-	return s.hasAllReplicas(ledgers, s.reader.CheckSegments(s.ctx, ledgers).Segments)
-}
-
-// hasAllReplicas reports whether the intact, stitched copies among checks hold each of ledgers on enough stores.
-func (s *server) hasAllReplicas(ledgers chain.Range, checks []reader.SegmentCheck) bool {
-	replicaCount, holders := int(s.replicaCount.Load()), map[string]bool{}
-	for offset := range ledgers.Count() {
-		clear(holders)
-		for _, check := range checks {
-			if check.Receipt != nil && check.IsStitched && check.Range.Contains(ledgers.First+chain.Sequence(offset)) {
-				holders[check.Store] = true
-			}
-		}
-		if len(holders) < replicaCount {
-			return false
-		}
-	}
-	return replicaCount > 0
-}
-
-// bucketIdleTimeout evicts a cached bucket. By then segments usually have it.
-const bucketIdleTimeout = 30 * time.Minute
 
 // idleWriter delays each write while uploads wait for credit, so that the scrub takes nothing from a sync that the store limits.
 type idleWriter struct {
-	server *server
-	output io.Writer
+	ctx     context.Context
+	credits *credit.Pool
+	output  io.Writer
 }
 
 func (w idleWriter) Write(data []byte) (int, error) {
-	for w.server.credits.hasWaitingUpload() {
-		if !wait.Sleep(w.server.ctx, recheckInterval) {
-			return 0, w.server.ctx.Err()
+	for w.credits.HasWaitingUpload() {
+		if !wait.Sleep(w.ctx, recheckInterval) {
+			return 0, w.ctx.Err()
 		}
 	}
 	return w.output.Write(data)

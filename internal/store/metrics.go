@@ -29,8 +29,8 @@ type metrics struct {
 	waits         waitMeter
 }
 
-func registerMetrics(s *server) (*metrics, error) {
-	m := &metrics{
+func newMetrics() *metrics {
+	return &metrics{
 		puts: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "segments_received_total", Help: "Segments received from workers and from other stores.",
 		}, []string{"origin", "result"}),
@@ -46,12 +46,16 @@ func registerMetrics(s *server) (*metrics, error) {
 		bucketQueries: prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "bucket_queries_total", Help: "Batches of lookups in deep buckets that workers have sent."}),
 		scrubPasses:   prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "scrub_passes_total", Help: "Passes of the background scrub."}),
 	}
+}
+
+func registerMetrics(s *server) error {
 	if s.options.Registerer == nil {
-		return m, nil
+		return nil
 	}
+	m := s.metrics
 	newGauge := func(name, help string, getValue func(*segmentstore.Store) float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 {
-			if segments := s.segments.Load(); segments != nil {
+			if segments := s.segments.GetStore(); segments != nil {
 				return getValue(segments)
 			}
 			return 0
@@ -59,9 +63,11 @@ func registerMetrics(s *server) (*metrics, error) {
 	}
 	for _, collector := range []prometheus.Collector{
 		m.puts, m.putBytes, m.putDuration, m.scrubPasses, m.bucketQueries, m.readWaits,
-		newGauge("bucket_cache_bytes", "Bytes of the buckets that the store holds for workers.", func(*segmentstore.Store) float64 { return float64(s.bucketCache.GetSizeBytes()) }),
+		newGauge("bucket_cache_bytes", "Bytes of the buckets that the store holds for workers.", func(*segmentstore.Store) float64 {
+			return float64(s.buckets.Cache.GetSizeBytes())
+		}),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "disk_problems_total", Help: "Damaged files and failed writes on the local disk."},
-			func() float64 { return float64(s.problemCount.Load()) }),
+			func() float64 { return float64(s.problems.totalCount.Load()) }),
 		newGauge("reported_ledger", "Highest ledger that the store knows to be stitched.", func(*segmentstore.Store) float64 {
 			return float64(s.reader.GetReportedLedger())
 		}),
@@ -90,10 +96,10 @@ func registerMetrics(s *server) (*metrics, error) {
 		}),
 	} {
 		if err := s.options.Registerer.Register(collector); err != nil {
-			return nil, fmt.Errorf("register metrics: %w", err)
+			return fmt.Errorf("register metrics: %w", err)
 		}
 	}
-	return m, nil
+	return nil
 }
 
 func (m *metrics) recordPut(origin string, sizeBytes int64, duration time.Duration, err error) {

@@ -2,10 +2,13 @@ package store
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
@@ -19,6 +22,12 @@ const (
 
 // problemList holds the recent problems and the conflicts that are not reported yet.
 type problemList struct {
+	storeName string
+	logger    *slog.Logger
+	// wakeSession is notified of each new problem or conflict.
+	wakeSession wait.Signal
+	totalCount  atomic.Uint64
+
 	mutex     sync.Mutex
 	problems  []protocol.Problem // oldest first
 	conflicts []chain.Range
@@ -48,6 +57,7 @@ func (l *problemList) addConflict(ledgers chain.Range) {
 	if !slices.Contains(l.conflicts, ledgers) {
 		l.conflicts = append(l.conflicts, ledgers)
 	}
+	l.wakeSession.Notify()
 }
 
 func (l *problemList) takeConflicts() (conflicts []chain.Range) {
@@ -57,31 +67,20 @@ func (l *problemList) takeConflicts() (conflicts []chain.Range) {
 	return conflicts
 }
 
-func (s *server) reportProblem(problem protocol.Problem) {
-	problem.Source = s.options.Name
-	if s.problems.add(problem) {
-		s.logger.Error(problem.Message, "party", problem.Party)
-		s.problemCount.Add(1)
-		s.requestReport()
+func (l *problemList) reportProblem(problem protocol.Problem) {
+	problem.Source = l.storeName
+	isNew := l.add(problem)
+	if isNew {
+		l.logger.Error(problem.Message, "party", problem.Party)
+		l.totalCount.Add(1)
+		l.wakeSession.Notify()
 	}
 }
 
 // reportDiskError blames the local disk for err, unless it is nil. A blocked
 // disk is reported with the free space instead, for only as long as it lasts.
-func (s *server) reportDiskError(err error) {
+func (l *problemList) reportDiskError(err error) {
 	if err != nil && !errors.Is(err, vfs.ErrBlocked) {
-		s.reportProblem(protocol.Problem{Party: protocol.PartyLocalDisk, Message: err.Error(), Time: time.Now()})
+		l.reportProblem(protocol.Problem{Party: protocol.PartyLocalDisk, Message: err.Error(), Time: time.Now()})
 	}
-}
-
-// listProblems returns the recent problems, and a blocked read for as long as it lasts.
-func (s *server) listProblems() (problems []protocol.Problem, hasBlockedRead bool) {
-	problems = s.problems.getRecent()
-	if watchdog, isWatched := s.options.FS.(*vfs.Watchdog); isWatched {
-		if since, isBlocked := watchdog.GetBlockedReadTime(); isBlocked {
-			message := "the disk of " + s.options.Directory + " does not respond to a read"
-			return append(problems, protocol.Problem{Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: message, Time: since}), true
-		}
-	}
-	return problems, false
 }

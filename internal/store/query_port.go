@@ -9,7 +9,7 @@ import (
 func (s *server) serveQueries(ctx context.Context) (err error) {
 	joinContext, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	for _, condition := range []chan struct{}{s.hasRecord, s.hasIdentity} {
+	for _, condition := range []<-chan struct{}{s.member.hasRecord, s.segments.Opened()} {
 		select {
 		case <-condition:
 		case <-joinContext.Done():
@@ -21,9 +21,9 @@ func (s *server) serveQueries(ctx context.Context) (err error) {
 			return err
 		}
 		defer listener.Close()
-		s.queryPort.Store(int32(getPublicPort(listener)))
+		s.clones.SetQueryPort(getPublicPort(listener))
 	}
-	return s.options.ServeQueries(ctx, listener, s.reader, s.cloneHandler)
+	return s.options.ServeQueries(ctx, listener, s.reader, s.clones)
 }
 
 // getPublicPort returns the port of listener, or 0 if it is on loopback.

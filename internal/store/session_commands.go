@@ -14,7 +14,7 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 	if command.Epoch == 0 {
 		return nil // a heartbeat of a busy leader
 	}
-	if err := s.checkLeader(ctx, command); err != nil {
+	if err := s.member.checkLeader(ctx, command); err != nil {
 		return err
 	}
 	if s.hasInitializationFailure.Load() {
@@ -33,7 +33,7 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 		return err
 	}
 	if s.hasSettings {
-		segments := s.segments.Load()
+		segments := s.segments.GetStore()
 		// The content precedes the requests: Prepare acknowledges it, and a file that is set aside needs the current Replicated.
 		if err := s.applyContent(segments, state); err != nil {
 			return err
@@ -49,9 +49,9 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 }
 
 func (s *session) applySettings(settings *protocol.Settings) {
-	s.replicaCount.Store(int32(settings.Replicas))
-	s.cloneSourceURLs.Store(&settings.CloneSources)
-	if err := s.mirrors.configure(settings, &s.options); err != nil {
+	s.replicas.replicaCount.Store(int32(settings.Replicas))
+	s.relay.sourceURLs.Store(&settings.CloneSources)
+	if err := s.buckets.ApplySettings(settings); err != nil {
 		s.logger.Warn("mirror settings are unusable here; workers fetch buckets themselves", "error", err)
 	}
 	s.hasSettings = true
@@ -66,7 +66,7 @@ func (s *session) applyView(state *protocol.StoreState) {
 	}
 	if state.Stores != nil {
 		s.reader.SetLeaderStores(state.Stores)
-		s.mirrors.stores.Store(&state.Stores)
+		s.buckets.SetStores(state.Stores)
 	}
 	if state.Condition != nil {
 		s.reader.SetCondition(*state.Condition)
@@ -96,13 +96,13 @@ func (s *session) applyContent(segments *segmentstore.Store, state *protocol.Sto
 		if err := s.digests.Append(state.DigestStart, state.Digests); err != nil {
 			return err
 		}
-		s.reportDiskError(s.digests.Flush())
+		s.problems.reportDiskError(s.digests.Flush())
 	}
 	if len(state.Stitched) > 0 {
 		segments.MarkStitched(state.Stitched)
-		s.reportDiskError(segments.FlushMarks())
+		s.problems.reportDiskError(segments.FlushMarks())
 	}
-	s.replicatedLedger.Store(uint32(state.Replicated))
+	s.replicas.replicatedLedger.Store(uint32(state.Replicated))
 	return nil
 }
 
@@ -130,7 +130,7 @@ func (s *session) removeSegments(segments *segmentstore.Store, requests protocol
 	}
 	for _, ledgers := range requests.SetAside {
 		segments.SetAside(ledgers)
-		s.hasSetAside.Store(true)
+		s.found.isStale.Store(true)
 	}
 	for _, ledgers := range requests.Foreign {
 		segments.RemoveForeign(ledgers)

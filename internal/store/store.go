@@ -8,35 +8,20 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"resenje.org/singleflight"
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/migration"
 	"ledgersync/internal/nodestate"
-	"ledgersync/internal/platform/admission"
-	"ledgersync/internal/platform/coreslot"
-	"ledgersync/internal/platform/machine"
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/replication"
-	"ledgersync/internal/source/clonesource"
-	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/reader"
-	"ledgersync/internal/store/segmentstore"
-	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/wire/protocol"
-	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
 
@@ -46,8 +31,6 @@ const (
 	DefaultScrubBytesPerSecond = 32 << 20
 	DefaultScrubInterval       = 20 * time.Second
 )
-
-const bucketCacheDirectoryName = "bucket-cache"
 
 // joinTimeout is how long a starting store delays its clients, so that a running node can first
 // refuse the directory of another node that was given the same node_id.
@@ -93,65 +76,6 @@ type Options struct {
 	NewMember func(consensus.Options) GroupMember
 }
 
-// server is a running store.
-type server struct {
-	options Options
-	ctx     context.Context // ends when the store stops
-	logger  *slog.Logger
-	metrics *metrics
-
-	directory   *nodestate.Directory
-	initial     nodestate.Snapshot // of directory at the start
-	member      GroupMember
-	digests     *statefile.DigestLog
-	reader      *reader.Reader
-	client      *storeclient.Client
-	bucketCache *bucketcache.Cache
-	mirrors     mirrorSource
-	credits     creditPool
-	cores       *coreslot.Pool
-	lookupCores *coreslot.Pool
-	objectTasks objectTaskTable
-	answers     singleflight.Group[string, []byte] // by bucket and query
-
-	mergedReplies *lru.Cache[string, []byte]
-	problems      problemList
-	problemCount  atomic.Uint64
-	replicaCount  atomic.Int32 // 0 until the first settings
-	copies        *copyQueue
-	mergeProver   atomic.Pointer[mergeProver] // set before segments
-	converter     *segmentstore.Converter     // likewise
-	// metaMemory is not the budget of peers, since a request for stitched meta reads from them.
-	metaMemory *admission.Budget
-	// relayedSources holds the clonesource.Source of each URL that a worker has asked for.
-	relayedSources sync.Map
-	// cloneSourceURLs is protocol.Settings.CloneSources, or nil before the first settings.
-	cloneSourceURLs atomic.Pointer[[]string]
-	cloneHandler    http.Handler
-	queryPort       atomic.Int32 // the getPublicPort of the query listener, or 0 before it is open
-	found           atomic.Pointer[clonesource.Directory]
-	// hasSetAside is true if found lacks a file of its directory.
-	hasSetAside atomic.Bool
-	// replicatedLedger is the latest protocol.StoreState.Replicated of the session.
-	replicatedLedger atomic.Uint32
-
-	// epoch is the highest that the store has seen committed since its start.
-	epoch atomic.Uint64
-	// hasRecord is closed once the store has seen a committed record.
-	hasRecord        chan struct{}
-	hasRecordFailure atomic.Bool
-
-	openMutex wait.Mutex // held by acceptIdentity
-	// segments is nil until the store knows the identity of the node's data; hasIdentity is then closed.
-	segments    atomic.Pointer[segmentstore.Store]
-	hasIdentity chan struct{}
-	// wakeSession makes the session send a report at once.
-	wakeSession wait.Signal
-	// background is the goroutines that commands start.
-	background  sync.WaitGroup
-	requestGate requestGate
-}
-
 // Run runs a store until ctx ends, and then returns nil. It fails with vfs.ErrLocked if the directory is in use,
 // nodestate.ErrUnknownVersion if it has a later format, and an error for which migration.IsRefusal is true if it is another node's.
 func Run(ctx context.Context, options Options) error {
@@ -187,6 +111,7 @@ func run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	s.watchdog = watchdog
 	watchdog.SetTimeout(diskTimeout, s.reader.HasPeers) // The only store has none that could take its uploads.
 	defer s.close()
 	group.Go(func() error { return s.serveInternalPort(ctx) })
@@ -196,88 +121,14 @@ func run(ctx context.Context, options Options) error {
 	if options.ServeQueries != nil {
 		group.Go(func() error { return s.serveQueries(ctx) })
 	}
-	s.background.Go(func() { s.followRecord(ctx) })
+	s.background.Go(func() { s.member.followRecord(ctx, s.reader.ApplyRecord) })
 	s.background.Go(func() {
 		replica := replication.Open(replication.Options{
 			FS: options.FS, Directory: options.Directory, NodeID: options.NodeID, Name: options.Name, Zone: options.Zone,
 		})
-		replica.Follow(ctx, leader, s.getCommittedRecord)
+		replica.Follow(ctx, leader, s.member.getCommittedRecord)
 	})
 	s.startMaintenance()
 	<-ctx.Done()
 	return group.Wait()
 }
-
-func openServer(ctx context.Context, options Options, directory *nodestate.Directory, leader *transport.LeaderClient) (*server, error) {
-	stored, coreCount := directory.GetSnapshot(), machine.GetCoreCount()
-	s := &server{
-		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
-		directory: directory, initial: stored,
-		hasRecord: make(chan struct{}), hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(),
-		metaMemory: admission.NewBudget(options.RequestMemoryBytes),
-		cores:      coreslot.NewPool(coreCount), lookupCores: coreslot.NewPool(coreCount),
-		credits: creditPool{capacityBytes: creditBytesPerCore * int64(coreCount)},
-	}
-	for _, err := range directory.ListDamage() {
-		s.reportDiskError(err)
-	}
-	s.cloneHandler = s.newCloneHandler(leader)
-	if err := s.openFound(directory.IsNew()); err != nil {
-		return nil, err
-	}
-	if err := s.openDigests(); err != nil {
-		return nil, err
-	}
-	s.member = s.newMember()
-	s.mergedReplies, _ = lru.New[string, []byte](mergedReplyCount) // fails only for a size below 1
-	s.bucketCache = bucketcache.New(bucketcache.Options{
-		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options),
-		Context: ctx, Cores: s.cores, StreamCount: coreCount, ReportDamage: s.reportDiskError,
-	})
-	s.reader = reader.New(reader.Options{
-		NodeID: options.NodeID, Name: options.Name, Credentials: options.Credentials, Leader: leader, Group: s.member,
-		FS: options.FS, Directory: options.Directory, State: directory, Digests: s.digests, CheckCache: s.bucketCache.Scrub,
-		PeerMemoryBytes: options.RequestMemoryBytes, CacheBytes: options.CacheBytes, TakeCredit: s.credits.takePriorityCredit,
-		ObserveWait: func(kind reader.Wait, duration time.Duration) {
-			s.metrics.readWaits.WithLabelValues(string(kind)).Observe(duration.Seconds())
-		},
-	})
-	var err error
-	s.metrics, err = registerMetrics(s)
-	if err == nil && stored.Chain != nil {
-		err = s.openSegments(*stored.Chain)
-	}
-	if err != nil {
-		s.close()
-		return nil, err
-	}
-	return s, nil
-}
-
-func (s *server) openDigests() (err error) {
-	s.digests, err = statefile.OpenDigestLog(s.options.FS, s.options.Directory)
-	if _, isUnreadable := vfs.FindUnreadablePath(err); isUnreadable {
-		s.reportDiskError(err)
-		return nil
-	}
-	if s.directory.GetSnapshot().WriteCount == 0 {
-		s.digests.Clear() // Without a record, nothing shows that they are this node's.
-	}
-	return err
-}
-
-// close requires that no session runs.
-func (s *server) close() {
-	s.reader.Close()
-	s.bucketCache.Close()
-	s.requestGate.close()
-	s.background.Wait()
-	s.flushState()
-	if segments := s.segments.Load(); segments != nil {
-		s.reportDiskError(segments.Close())
-	}
-	s.client.Close()
-	s.mirrors.close()
-}
-
-func (s *server) requestReport() { s.wakeSession.Notify() }

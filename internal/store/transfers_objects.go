@@ -11,8 +11,8 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/store/storehttp"
 	"ledgersync/internal/wire/storeclient"
-	"ledgersync/internal/wire/transport"
 )
 
 // objectRequest is the parameters of a request for an object.
@@ -22,49 +22,49 @@ type objectRequest struct {
 	number   int64 // the value of one query parameter
 }
 
-func (s *server) parseObjectRequest(request *http.Request, parameter string) (parsed objectRequest, err error) {
+func (t *transferServer) parseObjectRequest(request *http.Request, parameter string) (parsed objectRequest, err error) {
 	var idError, numberError error
 	parsed.id, idError = segment.ParseObjectID(request.PathValue("id"))
 	parsed.number, numberError = strconv.ParseInt(request.URL.Query().Get(parameter), 10, 64)
-	parsed.segments, err = s.waitForSegments(request.Context())
+	parsed.segments, err = t.segments.WaitForStore(request.Context())
 	return parsed, errors.Join(idError, numberError, err)
 }
 
-func (s *server) handleObjectOffset(response http.ResponseWriter, request *http.Request) error {
-	parsed, err := s.parseObjectRequest(request, storeclient.SizeParameter)
+func (t *transferServer) handleObjectOffset(response http.ResponseWriter, request *http.Request) error {
+	parsed, err := t.parseObjectRequest(request, storeclient.SizeParameter)
 	if err != nil {
 		return err
 	}
-	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A large object takes long to reread.
+	keepAlive := storehttp.StartKeepAlive(response) // A large object takes long to reread.
 	offset := parsed.number
 	if !parsed.segments.Objects.HoldsObject(parsed.id) {
 		offset = parsed.segments.Objects.GetObjectOffset(parsed.id, parsed.number)
 	}
 	keepAlive.Stop()
-	_, _ = fmt.Fprint(response, offset) // fails only if the client is gone
+	storehttp.WriteValue(response, offset)
 	return nil
 }
 
-func (s *server) handleObjectUpload(request *http.Request, body io.Reader) error {
-	parsed, err := s.parseObjectRequest(request, storeclient.OffsetParameter)
+func (t *transferServer) handleObjectUpload(request *http.Request, body io.Reader) error {
+	parsed, err := t.parseObjectRequest(request, storeclient.OffsetParameter)
 	if err != nil {
 		return err
 	}
-	return s.handlePutError(parsed.segments.Objects.PutTrustedObject(parsed.id, parsed.number, parsed.number+request.ContentLength, body))
+	return t.handlePutError(parsed.segments.Objects.PutTrustedObject(parsed.id, parsed.number, parsed.number+request.ContentLength, body))
 }
 
-func (s *server) handleObject(response http.ResponseWriter, request *http.Request) error {
-	parsed, err := s.parseObjectRequest(request, storeclient.OffsetParameter)
+func (t *transferServer) handleObject(response http.ResponseWriter, request *http.Request) error {
+	parsed, err := t.parseObjectRequest(request, storeclient.OffsetParameter)
 	if err != nil {
 		return err
 	}
-	return sendBulkFile(response, request, "object "+parsed.id.String(), func(output io.Writer, start func(int64)) error {
+	return storehttp.SendFile(response, request, "object "+parsed.id.String(), func(output io.Writer, start func(int64)) error {
 		return parsed.segments.WriteObject(parsed.id, parsed.number, output, func(sizeBytes int64) { start(sizeBytes - parsed.number) })
 	})
 }
 
-func (s *server) handleObjectList(response http.ResponseWriter, request *http.Request) error {
-	segments, ledgers, err := s.parseSegmentRequest(request)
+func (t *transferServer) handleObjectList(response http.ResponseWriter, request *http.Request) error {
+	segments, ledgers, err := t.parseSegmentRequest(request)
 	if err != nil {
 		return err
 	}
@@ -76,8 +76,8 @@ func (s *server) handleObjectList(response http.ResponseWriter, request *http.Re
 }
 
 // copyObjects fetches what this store lacks of the objects of a segment that the store at address holds.
-func (s *server) copyObjects(ctx context.Context, segments *segmentstore.Store, address string, ledgers chain.Range) error {
-	sizes, err := s.client.ListObjects(ctx, address, ledgers)
+func (t *transferServer) copyObjects(ctx context.Context, segments *segmentstore.Store, address string, ledgers chain.Range) error {
+	sizes, err := t.client.ListObjects(ctx, address, ledgers)
 	if err != nil {
 		return err
 	}
@@ -85,8 +85,8 @@ func (s *server) copyObjects(ctx context.Context, segments *segmentstore.Store, 
 		id, err := segment.ParseObjectID(name)
 		if err == nil && !segments.Objects.HoldsObject(id) {
 			offset := segments.Objects.GetObjectOffset(id, sizeBytes)
-			err = s.client.FetchObject(ctx, address, name, offset, func(content io.Reader) error {
-				return s.handlePutError(segments.Objects.PutTrustedObject(id, offset, sizeBytes, content))
+			err = t.client.FetchObject(ctx, address, name, offset, func(content io.Reader) error {
+				return t.handlePutError(segments.Objects.PutTrustedObject(id, offset, sizeBytes, content))
 			})
 		}
 		if err != nil {

@@ -1,4 +1,4 @@
-package store
+package bucketserver
 
 import (
 	"context"
@@ -44,7 +44,7 @@ type mergeInput struct {
 // of them. The mirrors then send the other snaps, which are smaller than their merge and which other chunks need too.
 // Nothing proves the state files that name the inputs, so consume must verify the hash.
 // With isLastResort, for a bucket without a good copy, any number of them may be missing.
-func (s *server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastResort bool, consume func(content io.Reader) error) error {
+func (s *Server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastResort bool, consume func(content io.Reader) error) error {
 	timeout := mergePlanTimeout
 	if isLastResort {
 		timeout = inputLoadTimeout
@@ -78,7 +78,7 @@ func (s *server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastRes
 }
 
 // loadInputs precedes the first download of an input, since a store ends a download that is not read.
-func (s *server) loadInputs(ctx context.Context, inputs []*mergeInput) error {
+func (s *Server) loadInputs(ctx context.Context, inputs []*mergeInput) error {
 	ctx, cancel := context.WithTimeout(ctx, inputLoadTimeout)
 	defer cancel()
 	loads, ctx := errgroup.WithContext(ctx)
@@ -91,11 +91,11 @@ func (s *server) loadInputs(ctx context.Context, inputs []*mergeInput) error {
 }
 
 // loadInput leaves the store that has loaded input first in input.routes.
-func (s *server) loadInput(ctx context.Context, input *mergeInput) error {
+func (s *Server) loadInput(ctx context.Context, input *mergeInput) error {
 	for {
 		route := input.routes[0]
 		route.AllowsRace = len(input.routes) > 1
-		_, err := s.client.QueryBucket(ctx, route, input.Hash, nil)
+		_, err := s.options.Client.QueryBucket(ctx, route, input.Hash, nil)
 		if err == nil || !route.AllowsRace || errors.Is(err, storeclient.ErrNotFound) {
 			return err
 		}
@@ -104,19 +104,19 @@ func (s *server) loadInput(ctx context.Context, input *mergeInput) error {
 }
 
 // probeInput sets input.status. A rival that has the bucket replaces a first store that lacks it.
-func (s *server) probeInput(ctx context.Context, input *mergeInput) {
-	input.status = s.client.ProbeBucket(ctx, input.routes[0].Address, input.Hash)
+func (s *Server) probeInput(ctx context.Context, input *mergeInput) {
+	input.status = s.options.Client.ProbeBucket(ctx, input.routes[0].Address, input.Hash)
 	if input.status != storeclient.BucketAbsent || len(input.routes) == 1 {
 		return
 	}
-	if s.client.ProbeBucket(ctx, input.routes[1].Address, input.Hash) == storeclient.BucketComplete {
+	if s.options.Client.ProbeBucket(ctx, input.routes[1].Address, input.Hash) == storeclient.BucketComplete {
 		input.routes, input.status = input.routes[1:], storeclient.BucketComplete
 	}
 }
 
 // copyInput reads this store's cache, or else asks only one store, since a merge cannot start an input again.
-func (s *server) copyInput(ctx context.Context, input *mergeInput, output io.Writer) error {
-	err := s.bucketCache.Use(ctx, input.Hash, nil, func(bucket *bucketlist.ServedBucket) error {
+func (s *Server) copyInput(ctx context.Context, input *mergeInput, output io.Writer) error {
+	err := s.Cache.Use(ctx, input.Hash, nil, func(bucket *bucketlist.ServedBucket) error {
 		_, err := bucket.WriteTo(output)
 		return err
 	})
@@ -126,16 +126,16 @@ func (s *server) copyInput(ctx context.Context, input *mergeInput, output io.Wri
 		// A *bucketlist.DiskError would be taken for one of the merge's own file, and the mirrors would not be asked.
 		return fmt.Errorf("read input %s: %s", input.Hash, err.Error())
 	}
-	return s.client.FetchBucket(ctx, input.routes[:1], input.Hash, storeclient.ScopeNode, func(compressed io.Reader) error {
+	return s.options.Client.FetchBucket(ctx, input.routes[:1], input.Hash, storeclient.ScopeNode, func(compressed io.Reader) error {
 		return segment.DecodeFile(compressed, func(content io.Reader) error { return segment.CopyBlocks(output, content) })
 	})
 }
 
 // planMerge returns the inputs of id, newest first.
-func (s *server) planMerge(ctx context.Context, id segment.ObjectID, timeout time.Duration) ([]*mergeInput, error) {
+func (s *Server) planMerge(ctx context.Context, id segment.ObjectID, timeout time.Duration) ([]*mergeInput, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	segments, stores := s.segments.Load(), s.mirrors.stores.Load()
+	segments, stores := s.options.Segments.GetStore(), s.mirrors.stores.Load()
 	if segments == nil || stores == nil {
 		return nil, errNoSettings
 	}
@@ -167,7 +167,7 @@ func (s *server) planMerge(ctx context.Context, id segment.ObjectID, timeout tim
 
 // checkMergeInputs returns an error if the bucket of inputs should come from the mirrors. An urgent
 // merge waits for no input at another store, since that delays the first chunks by a third; see journal/first-loads.md.
-func (s *server) checkMergeInputs(inputs []*mergeInput, isUrgent bool) error {
+func (s *Server) checkMergeInputs(inputs []*mergeInput, isUrgent bool) error {
 	absentCount := 0
 	for _, input := range inputs {
 		mayWait := input.Level <= maxAwaitedInputLevel && (!isUrgent || input.routes[0].Address == s.options.Address)
@@ -187,16 +187,16 @@ func (s *server) checkMergeInputs(inputs []*mergeInput, isUrgent bool) error {
 }
 
 // getBucketStatus answers storeclient.Client.ProbeBucket.
-func (s *server) getBucketStatus(ctx context.Context, hash chain.Hash) storeclient.BucketStatus {
+func (s *Server) getBucketStatus(ctx context.Context, hash chain.Hash) storeclient.BucketStatus {
 	switch {
-	case s.bucketCache.IsComplete(hash):
+	case s.Cache.IsComplete(hash):
 		return storeclient.BucketComplete
-	case s.bucketCache.Contains(hash):
+	case s.Cache.Contains(hash):
 		return storeclient.BucketLoading
 	case !s.shouldSearchSegments():
 		return storeclient.BucketAbsent
 	}
-	if _, isFound := s.reader.LocateBucket(ctx, hash); isFound {
+	if _, isFound := s.options.Reader.LocateBucket(ctx, hash); isFound {
 		return storeclient.BucketComplete
 	}
 	return storeclient.BucketAbsent

@@ -1,4 +1,4 @@
-package store
+package bucketserver
 
 import (
 	"context"
@@ -30,30 +30,28 @@ type objectTask struct {
 
 // objectTaskTable holds the running tasks.
 type objectTaskTable struct {
-	mutex sync.Mutex
-	tasks map[objectTaskKey]*objectTask
+	running sync.WaitGroup
+	mutex   sync.Mutex
+	tasks   map[objectTaskKey]*objectTask
 }
 
 // joinObjectTask returns the task of key, and starts it with run if there is none. The caller must call leave.
-func (s *server) joinObjectTask(
+func (s *Server) joinObjectTask(
 	key objectTaskKey, isRequired bool, run func(context.Context, *objectTask) error,
 ) (_ *objectTask, leave func()) {
 	t := &s.objectTasks
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.tasks == nil {
-		t.tasks = map[objectTaskKey]*objectTask{}
-	}
 	task := t.tasks[key]
 	if task == nil {
-		ctx, cancel := context.WithCancel(s.ctx)
+		ctx, cancel := context.WithCancel(s.options.Context)
 		task = &objectTask{started: make(chan struct{}), done: make(chan struct{}), cancel: cancel}
 		t.tasks[key] = task
-		s.background.Go(func() {
+		t.running.Go(func() {
 			defer close(task.done)
 			startTime := time.Now()
-			task.err = s.handlePutError(run(ctx, task))
-			s.logger.Debug("object produced", "id", key.id, "peer", key.peerAddress, "duration", time.Since(startTime), "error", task.err)
+			task.err = s.options.HandlePutError(run(ctx, task))
+			s.options.Logger.Debug("object produced", "id", key.id, "peer", key.peerAddress, "duration", time.Since(startTime), "error", task.err)
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			t.endTask(key, task)
@@ -64,7 +62,8 @@ func (s *server) joinObjectTask(
 	return task, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		if task.waiterCount--; task.waiterCount == 0 && !task.isRequired {
+		task.waiterCount--
+		if task.waiterCount == 0 && !task.isRequired {
 			t.endTask(key, task)
 		}
 	}
@@ -78,7 +77,8 @@ func (t *objectTaskTable) releaseCopies(id segment.ObjectID) {
 		if key.id != id || key.peerAddress == "" {
 			continue
 		}
-		if task.isRequired = false; task.waiterCount == 0 {
+		task.isRequired = false
+		if task.waiterCount == 0 {
 			t.endTask(key, task)
 		}
 	}
@@ -86,7 +86,8 @@ func (t *objectTaskTable) releaseCopies(id segment.ObjectID) {
 
 // endTask requires the mutex.
 func (t *objectTaskTable) endTask(key objectTaskKey, task *objectTask) {
-	if task.cancel(); t.tasks[key] == task {
+	task.cancel()
+	if t.tasks[key] == task {
 		delete(t.tasks, key)
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package bucketserver
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 	"ledgersync/internal/platform/coreslot"
 )
 
-// The priorities of the work that shares server.cores. The load of a bucket lies between them, by
+// The priorities of the work that shares Server.cores. The load of a bucket lies between them, by
 // its bucketcache.Rank. Clients' queries and uploads take no slot.
 const (
 	// priorityObject is for a compression, which begins long before its segment needs it.
@@ -17,7 +17,7 @@ const (
 	priorityTransfer = math.MaxInt
 )
 
-// The priorities of server.lookupCores. Lookups have slots of their own, so that the kernel divides a
+// The priorities of Server.lookupCores. Lookups have slots of their own, so that the kernel divides a
 // saturated machine between them and the loads, and a hot bucket cannot starve the load of another.
 const (
 	priorityNewLookup = iota
@@ -42,8 +42,8 @@ func (w scheduledWriter) Write(data []byte) (int, error) {
 }
 
 // runScheduled calls write, which computes what it writes, with output behind the slots of the store's cores.
-func (s *server) runScheduled(priority int, output io.Writer, write func(io.Writer) error) error {
+func (s *Server) runScheduled(priority int, output io.Writer, write func(io.Writer) error) error {
 	task := s.cores.NewTask()
 	defer task.Release()
-	return write(scheduledWriter{s.ctx, task, priority, output})
+	return write(scheduledWriter{s.options.Context, task, priority, output})
 }

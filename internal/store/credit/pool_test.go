@@ -1,4 +1,4 @@
-package store
+package credit
 
 import (
 	"context"
@@ -8,10 +8,10 @@ import (
 
 func TestQueriesTakeCreditBeforeUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := &creditPool{capacityBytes: 8 * maxChargeBytes}
+		pool := &Pool{capacityBytes: 8 * maxChargeBytes}
 		var releaseQueries []func()
 		for range 100 {
-			releaseQueries = append(releaseQueries, pool.takePriorityCredit())
+			releaseQueries = append(releaseQueries, pool.TakePriorityCredit())
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()

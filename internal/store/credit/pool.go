@@ -1,4 +1,7 @@
-package store
+// Package credit is the only flow control between workers and a store. A large upload waits for byte credit
+// before its body is sent, and returns the credit when it is durable. Queries take credit without waiting,
+// so the more of them are unfinished, the fewer uploads run. See journal/flow-control.md.
+package credit
 
 import (
 	"context"
@@ -7,19 +10,15 @@ import (
 	"time"
 )
 
-// Byte credits are the only flow control between workers and a store. A large
-// upload waits for credit before its body is sent, and returns the credit when
-// it is durable. Queries take credit without waiting, so
-// the more of them are unfinished, the fewer uploads run. See journal/flow-control.md.
 const (
 	creditBytesPerCore = 8 << 20
 	// maxChargeBytes is the most that one request takes: it never occupies more than a connection and a core.
 	maxChargeBytes = 2 << 20
 )
 
-// creditPool grants credit in order of arrival. It is no semaphore, since queries lower its limit without waiting.
+// Pool grants credit in order of arrival. It is no semaphore, since queries lower its limit without waiting.
 // It is safe for concurrent use.
-type creditPool struct {
+type Pool struct {
 	capacityBytes int64
 
 	mutex                       sync.Mutex
@@ -31,6 +30,9 @@ type creditPool struct {
 	progressTime time.Time
 }
 
+// NewPool returns the pool of a store with coreCount cores.
+func NewPool(coreCount int) *Pool { return &Pool{capacityBytes: creditBytesPerCore * int64(coreCount)} }
+
 type creditRequest struct {
 	sizeBytes int64
 	granted   chan struct{}
@@ -38,9 +40,12 @@ type creditRequest struct {
 }
 
 // acquireCredit waits for the credit of a transfer of sizeBytes. release is idempotent.
-func (p *creditPool) acquireCredit(ctx context.Context, sizeBytes int64) (release func(), _ error) {
+func (p *Pool) acquireCredit(ctx context.Context, sizeBytes int64) (release func(), _ error) {
 	request := &creditRequest{sizeBytes: min(sizeBytes, maxChargeBytes), granted: make(chan struct{}), startTime: time.Now()}
-	p.update(func() { p.queue, p.unfinished = append(p.queue, request), append(p.unfinished, request) })
+	p.update(func() {
+		p.queue = append(p.queue, request)
+		p.unfinished = append(p.unfinished, request)
+	})
 	release = sync.OnceFunc(func() {
 		p.update(func() {
 			p.unfinished = slices.DeleteFunc(p.unfinished, func(other *creditRequest) bool { return other == request })
@@ -60,14 +65,14 @@ func (p *creditPool) acquireCredit(ctx context.Context, sizeBytes int64) (releas
 	}
 }
 
-// takePriorityCredit takes the credit of one request without waiting.
-func (p *creditPool) takePriorityCredit() (release func()) {
+// TakePriorityCredit takes the credit of one request without waiting.
+func (p *Pool) TakePriorityCredit() (release func()) {
 	p.update(func() { p.priorityBytes += maxChargeBytes })
 	return func() { p.update(func() { p.priorityBytes -= maxChargeBytes }) }
 }
 
 // update calls modify under the mutex, and then grants what fits. A quarter of the capacity is reserved for uploads.
-func (p *creditPool) update(modify func()) {
+func (p *Pool) update(modify func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	modify()
@@ -79,23 +84,24 @@ func (p *creditPool) update(modify func()) {
 	}
 }
 
-func (p *creditPool) noteProgress() { p.update(func() { p.progressTime = time.Now() }) }
+func (p *Pool) noteProgress() { p.update(func() { p.progressTime = time.Now() }) }
 
 // isAdvancing reports whether a holder of credit has advanced within timeout.
-func (p *creditPool) isAdvancing(timeout time.Duration) bool {
+func (p *Pool) isAdvancing(timeout time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return time.Since(p.progressTime) < timeout
 }
 
-func (p *creditPool) hasWaitingUpload() bool {
+// HasWaitingUpload reports whether the store limits its senders.
+func (p *Pool) HasWaitingUpload() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.queue) > 0
 }
 
-// getMeanAge returns the mean time since the arrival of the requests that hold or wait for credit, or 0.
-func (p *creditPool) getMeanAge() (age time.Duration) {
+// GetMeanAge returns the mean time since the arrival of the requests that hold or wait for credit, or 0.
+func (p *Pool) GetMeanAge() (age time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()

@@ -1,4 +1,4 @@
-package store
+package bucketserver
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/storehttp"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
@@ -28,7 +29,7 @@ const (
 
 // handleMergedQuery answers storeclient.Client.QueryMerged. Neighboring chunks share their older
 // buckets, so each of those sends its offers once for all of them. See journal/first-loads.md.
-func (s *server) handleMergedQuery(response http.ResponseWriter, request *http.Request) error {
+func (s *Server) handleMergedQuery(response http.ResponseWriter, request *http.Request) error {
 	hashes, addresses := request.URL.Query()[storeclient.PartParameter], request.URL.Query()[storeclient.PeerParameter]
 	parts, err := parseParts(hashes, addresses)
 	if err != nil {
@@ -66,12 +67,12 @@ func parseParts(hashes, addresses []string) (parts []storeclient.LoadedBucket, _
 }
 
 // mergeAnswers returns the compressed reply with the merge of the answers of parts, which are newest first.
-func (s *server) mergeAnswers(parts []storeclient.LoadedBucket, query []byte) ([]byte, error) {
+func (s *Server) mergeAnswers(parts []storeclient.LoadedBucket, query []byte) ([]byte, error) {
 	answers := make([]io.Reader, len(parts))
-	requests, ctx := errgroup.WithContext(s.ctx)
+	requests, ctx := errgroup.WithContext(s.options.Context)
 	for index, part := range parts {
 		requests.Go(func() (err error) {
-			answers[len(parts)-1-index], err = s.client.OpenAnswer(ctx, part, query)
+			answers[len(parts)-1-index], err = s.options.Client.OpenAnswer(ctx, part, query)
 			return err
 		})
 	}
@@ -89,14 +90,15 @@ func (s *server) mergeAnswers(parts []storeclient.LoadedBucket, query []byte) ([
 }
 
 // sendSharedReply sends the result of encode, which concurrent requests with the same key share.
-func (s *server) sendSharedReply(response http.ResponseWriter, request *http.Request, key string, encode func() ([]byte, error)) error {
-	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A busy store may exceed the client's stall timeout.
+func (s *Server) sendSharedReply(response http.ResponseWriter, request *http.Request, key string, encode func() ([]byte, error)) error {
+	keepAlive := storehttp.StartKeepAlive(response) // A busy store may exceed the client's stall timeout.
 	reply, _, err := s.answers.Do(context.Background(), key, func(context.Context) ([]byte, error) { return encode() })
-	if keepAlive.Stop(); err != nil {
+	keepAlive.Stop()
+	if err != nil {
 		return err
 	}
 	response.Header().Set("Content-Length", fmt.Sprint(len(reply)))
-	output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
+	output := storehttp.NewBody(response, request, nil)
 	_, err = transport.CopyBulk(output, struct{ io.Reader }{bytes.NewReader(reply)}) // in pieces, each of which extends the deadline
-	return output.finish(err)
+	return output.Finish(err)
 }

@@ -1,4 +1,4 @@
-package store
+package bucketserver
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/objectfiles"
 	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/store/storehttp"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
@@ -19,25 +20,25 @@ import (
 // Each step follows the file that the one before it writes, so none delays an earlier one. See journal/large-objects.md.
 
 // beginObjectRequest parses the object ID in the path of request, and waits until the segments are open.
-func (s *server) beginObjectRequest(request *http.Request) (id segment.ObjectID, segments *segmentstore.Store, err error) {
+func (s *Server) beginObjectRequest(request *http.Request) (id segment.ObjectID, segments *segmentstore.Store, err error) {
 	if id, err = segment.ParseObjectID(request.PathValue("id")); err == nil {
-		segments, err = s.waitForSegments(request.Context())
+		segments, err = s.options.Segments.WaitForStore(request.Context())
 	}
 	return id, segments, err
 }
 
 // handleObjectProduction answers storeclient.Client.ProduceObject.
-func (s *server) handleObjectProduction(response http.ResponseWriter, request *http.Request) error {
+func (s *Server) handleObjectProduction(response http.ResponseWriter, request *http.Request) error {
 	return s.serveObjectProduction(response, request, true)
 }
 
 // handleObjectRace answers storeclient.Client.RaceObject.
-func (s *server) handleObjectRace(response http.ResponseWriter, request *http.Request) error {
+func (s *Server) handleObjectRace(response http.ResponseWriter, request *http.Request) error {
 	return s.serveObjectProduction(response, request, false)
 }
 
 // handleObjectRelease answers storeclient.Client.ReleaseObject.
-func (s *server) handleObjectRelease(_ http.ResponseWriter, request *http.Request) error {
+func (s *Server) handleObjectRelease(_ http.ResponseWriter, request *http.Request) error {
 	id, err := segment.ParseObjectID(request.PathValue("id"))
 	if err == nil {
 		s.objectTasks.releaseCopies(id)
@@ -45,12 +46,12 @@ func (s *server) handleObjectRelease(_ http.ResponseWriter, request *http.Reques
 	return err
 }
 
-func (s *server) serveObjectProduction(response http.ResponseWriter, request *http.Request, isRequired bool) error {
+func (s *Server) serveObjectProduction(response http.ResponseWriter, request *http.Request, isRequired bool) error {
 	id, segments, err := s.beginObjectRequest(request)
 	if err != nil {
 		return err
 	}
-	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // Each step ends by itself if it stalls.
+	keepAlive := storehttp.StartKeepAlive(response) // Each step ends by itself if it stalls.
 	defer keepAlive.Stop()
 	task, leave := s.joinProduction(segments, objectTaskKey{id, request.URL.Query().Get(storeclient.PeerParameter)}, isRequired)
 	defer leave()
@@ -58,12 +59,12 @@ func (s *server) serveObjectProduction(response http.ResponseWriter, request *ht
 		return err
 	}
 	keepAlive.Stop()
-	_, _ = fmt.Fprint(response, segments.Objects.GetObjectSize(id)) // fails only if the client is gone
+	storehttp.WriteValue(response, segments.Objects.GetObjectSize(id))
 	return nil
 }
 
 // joinProduction is joinObjectTask for a task that ends once the store has an intact object.
-func (s *server) joinProduction(segments *segmentstore.Store, key objectTaskKey, isRequired bool) (_ *objectTask, leave func()) {
+func (s *Server) joinProduction(segments *segmentstore.Store, key objectTaskKey, isRequired bool) (_ *objectTask, leave func()) {
 	return s.joinObjectTask(key, isRequired, func(ctx context.Context, task *objectTask) error {
 		switch {
 		case segments.Objects.HoldsObject(key.id):
@@ -76,8 +77,8 @@ func (s *server) joinProduction(segments *segmentstore.Store, key objectTaskKey,
 }
 
 // encodeObject encodes the content, so that an object does not depend on how a mirror compresses.
-func (s *server) encodeObject(segments *segmentstore.Store, id segment.ObjectID, task *objectTask) error {
-	return s.bucketCache.UseContent(id.Hash, func(bucket bucketcache.Content) error {
+func (s *Server) encodeObject(segments *segmentstore.Store, id segment.ObjectID, task *objectTask) error {
+	return s.Cache.UseContent(id.Hash, func(bucket bucketcache.Content) error {
 		if sizeBytes := bucket.SizeBytes(); !segment.NeedsObject(sizeBytes) {
 			return fmt.Errorf("bucket %s has %d bytes so far, too few for an object", id.Hash, sizeBytes)
 		}
@@ -89,8 +90,8 @@ func (s *server) encodeObject(segments *segmentstore.Store, id segment.ObjectID,
 }
 
 // copyProducedObject returns no error of the peer, which would read as one of this store.
-func (s *server) copyProducedObject(ctx context.Context, segments *segmentstore.Store, key objectTaskKey) error {
-	err := s.client.FetchProducedObject(ctx, key.peerAddress, key.id.String(), func(pages io.Reader, sizeBytes int64) error {
+func (s *Server) copyProducedObject(ctx context.Context, segments *segmentstore.Store, key objectTaskKey) error {
+	err := s.options.Client.FetchProducedObject(ctx, key.peerAddress, key.id.String(), func(pages io.Reader, sizeBytes int64) error {
 		return segments.Objects.ReceiveObject(key.id, sizeBytes, pages)
 	})
 	if err == nil {
@@ -102,23 +103,24 @@ func (s *server) copyProducedObject(ctx context.Context, segments *segmentstore.
 }
 
 // handleProducedObject answers storeclient.Client.FetchProducedObject.
-func (s *server) handleProducedObject(response http.ResponseWriter, request *http.Request) error {
+func (s *Server) handleProducedObject(response http.ResponseWriter, request *http.Request) error {
 	id, segments, err := s.beginObjectRequest(request)
 	if err != nil {
 		return err
 	}
-	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // Each step ends by itself if it stalls.
+	keepAlive := storehttp.StartKeepAlive(response) // Each step ends by itself if it stalls.
 	file, err := s.openProducedObject(request.Context(), segments, id)
-	if keepAlive.Stop(); err != nil {
+	keepAlive.Stop()
+	if err != nil {
 		return err
 	}
 	defer file.Close()
-	output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
-	return output.finish(sendObjectFile(request.Context(), output, http.NewResponseController(response).Flush, file))
+	output := storehttp.NewBody(response, request, nil)
+	return output.Finish(sendObjectFile(request.Context(), output, http.NewResponseController(response).Flush, file))
 }
 
 // openProducedObject returns the file of an object. If there is none, it starts the encoding.
-func (s *server) openProducedObject(
+func (s *Server) openProducedObject(
 	ctx context.Context, segments *segmentstore.Store, id segment.ObjectID,
 ) (objectfiles.ObjectFile, error) {
 	if file, err := segments.Objects.OpenObjectFile(id, false); err == nil {
@@ -178,10 +180,10 @@ func sendFrame(output io.Writer, content *io.SectionReader) error {
 }
 
 // handleObjectProgress answers storeclient.Client.FetchObjectProgress.
-func (s *server) handleObjectProgress(response http.ResponseWriter, request *http.Request) error {
+func (s *Server) handleObjectProgress(response http.ResponseWriter, request *http.Request) error {
 	id, segments, err := s.beginObjectRequest(request)
 	if err == nil {
-		_, _ = fmt.Fprint(response, segments.Objects.GetObjectProgress(id)) // fails only if the client is gone
+		storehttp.WriteValue(response, segments.Objects.GetObjectProgress(id))
 	}
 	return err
 }

@@ -1,26 +1,26 @@
-package store
+package credit
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"runtime"
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/store/storehttp"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
 
-// admitUpload returns a handler that calls receive with the body of a PUT, once that has credit.
-func (s *server) admitUpload(receive func(request *http.Request, body io.Reader) error) func(http.ResponseWriter, *http.Request) error {
+// RequireCredit returns a handler that calls receive with the body of a PUT, once that has credit.
+func (p *Pool) RequireCredit(receive func(request *http.Request, body io.Reader) error) storehttp.Handler {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		body := &uploadBody{body: &yieldingReader{source: request.Body}, credits: &s.credits}
+		body := &uploadBody{body: &yieldingReader{source: request.Body}, credits: p}
 		body.deadline.Set = http.NewResponseController(response).SetReadDeadline
 		keepAlive := transport.StartKeepAlive(response, body.isAdvancing)
 		defer keepAlive.Stop()
 		if request.Header.Get("Expect") != "" {
-			release, err := s.credits.acquireCredit(request.Context(), request.ContentLength)
+			release, err := p.acquireCredit(request.Context(), request.ContentLength)
 			if err != nil {
 				return err
 			}
@@ -40,23 +40,9 @@ func (s *server) admitUpload(receive func(request *http.Request, body io.Reader)
 	}
 }
 
-// backlogPerObjectByte makes the largest object that is being written count as a backlog, of about a second for each 500 MB.
-// It is one stream, which would otherwise share the store's link and cores equally with each upload.
-const backlogPerObjectByte = 2 * time.Nanosecond
-
-// handleBacklog answers storeclient.Client.FetchBacklog.
-func (s *server) handleBacklog(response http.ResponseWriter, _ *http.Request) error {
-	backlog := s.credits.getMeanAge()
-	if segments := s.segments.Load(); segments != nil {
-		backlog = max(backlog, time.Duration(segments.Objects.GetLargestTransferBytes())*backlogPerObjectByte)
-	}
-	_, _ = fmt.Fprint(response, int64(backlog)) // fails only if the client is gone
-	return nil
-}
-
 type uploadBody struct {
 	body     io.Reader
-	credits  *creditPool
+	credits  *Pool
 	deadline transport.TransferDeadline
 	// silence runs during each Read of a body with credit, and is otherwise nil.
 	silence *time.Timer

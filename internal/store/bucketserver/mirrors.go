@@ -1,4 +1,4 @@
-package store
+package bucketserver
 
 import (
 	"context"
@@ -37,7 +37,8 @@ type mirrorSource struct {
 
 // configure is not safe for concurrent use with itself.
 func (m *mirrorSource) configure(settings *protocol.Settings, options *Options) (err error) {
-	config := mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout, ReadAheadBytes: min(machine.GetMemoryBytes()/readAheadDivisor, maxReadAheadBytes)}
+	config := mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout}
+	config.ReadAheadBytes = min(machine.GetMemoryBytes()/readAheadDivisor, maxReadAheadBytes)
 	config.SpoolDirectory = options.Directory
 	config.GetFreeBytes = func() (uint64, error) { return options.FS.GetFreeBytes(options.Directory) }
 	switch pool := m.pool.Load(); {

@@ -1,14 +1,13 @@
-package store
+package bucketserver
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/bucketcache"
+	"ledgersync/internal/store/storehttp"
 	"ledgersync/internal/wire/storeclient"
-	"ledgersync/internal/wire/transport"
 )
 
 // peerBucket implements bucketcache.Rival.
@@ -32,25 +31,26 @@ func (p peerBucket) GetLoadRate(ctx context.Context) (int64, error) {
 }
 
 // findRival returns the bucket at the peer that request names, or nil if request allows no race.
-func (s *server) findRival(request *http.Request, hash chain.Hash) bucketcache.Rival {
+func (s *Server) findRival(request *http.Request, hash chain.Hash) bucketcache.Rival {
 	parameters := request.URL.Query()
 	route := storeclient.BucketRoute{Address: parameters.Get(storeclient.PeerParameter)}
 	if route.Address == "" || !parameters.Has(storeclient.RaceParameter) {
 		return nil
 	}
-	route.CommitCheckpoint, route.IsUnproven = parseRank(request).Checkpoint, parameters.Has(storeclient.UnprovenParameter)
-	return peerBucket{s.client, route, hash}
+	route.CommitCheckpoint = parseRank(request).Checkpoint
+	route.IsUnproven = parameters.Has(storeclient.UnprovenParameter)
+	return peerBucket{s.options.Client, route, hash}
 }
 
 // handleBucketRace answers storeclient.Client.RaceBucket.
-func (s *server) handleBucketRace(response http.ResponseWriter, request *http.Request) error {
-	hash, err := chain.ParseHash(request.PathValue("hash"))
+func (s *Server) handleBucketRace(response http.ResponseWriter, request *http.Request) error {
+	hash, err := parseBucketHash(request)
 	if err != nil {
-		return fmt.Errorf("%w: %w", storeclient.ErrNotFound, err)
+		return err
 	}
-	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // The sender watches the progress.
+	keepAlive := storehttp.StartKeepAlive(response) // The sender watches the progress.
 	defer keepAlive.Stop()
 	// A merge might wait for inputs from the slow store.
 	fetch := s.newFetchWithMerge(request, 0)
-	return s.bucketCache.LoadTentatively(bucketcache.WithRank(request.Context(), parseRank(request)), hash, fetch)
+	return s.Cache.LoadTentatively(bucketcache.WithRank(request.Context(), parseRank(request)), hash, fetch)
 }

@@ -1,4 +1,4 @@
-package store
+package cloneserver
 
 import (
 	"context"
@@ -15,25 +15,27 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-func (c *cloneServer) callPeer(ctx context.Context, method string, peer protocol.Member, path string) (*http.Response, error) {
+func (s *Server) callPeer(ctx context.Context, method string, peer protocol.Member, path string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+peer.Address+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	return c.peers.Do(request)
+	return s.peers.Do(request)
 }
 
 // relayRequest passes a request for a file of ledger's aligned range to the other stores, the likely holders first.
-func (c *cloneServer) relayRequest(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store, ledger chain.Sequence) error {
+func (s *Server) relayRequest(
+	writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store, ledger chain.Sequence,
+) error {
 	err := fmt.Errorf("no store has the file: %w", fs.ErrNotExist)
 	if isLocalOnly(request) {
 		return err
 	}
-	for _, peer := range c.reader.ListLikelyHolders(segments.GetIdentity().SegmentSize.Index(ledger)) {
-		if peer.Name == c.options.Name {
+	for _, peer := range s.options.Reader.ListLikelyHolders(segments.GetIdentity().SegmentSize.Index(ledger)) {
+		if peer.Name == s.options.Name {
 			continue
 		}
-		switch isAnswered, peerError := c.relayToPeer(writer, request, peer); {
+		switch isAnswered, peerError := s.relayToPeer(writer, request, peer); {
 		case isAnswered:
 			return nil
 		case peerError != nil:
@@ -45,12 +47,14 @@ func (c *cloneServer) relayRequest(writer http.ResponseWriter, request *http.Req
 
 // relaySegmentRequest is relayRequest for a segment of ledgers, which are stitched. The error
 // matches fs.ErrNotExist only if they are in other segments, and not if the node lacks them.
-func (c *cloneServer) relaySegmentRequest(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store, ledgers chain.Range) error {
-	err := c.relayRequest(writer, request, segments, ledgers.First)
+func (s *Server) relaySegmentRequest(
+	writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store, ledgers chain.Range,
+) error {
+	err := s.relayRequest(writer, request, segments, ledgers.First)
 	if !errors.Is(err, fs.ErrNotExist) || isLocalOnly(request) {
 		return err
 	}
-	for _, readError := range c.reader.ReadAllLedgers(request.Context(), chain.Range{First: ledgers.First, Last: ledgers.First}) {
+	for _, readError := range s.options.Reader.ReadAllLedgers(request.Context(), chain.Range{First: ledgers.First, Last: ledgers.First}) {
 		if readError != nil {
 			return errors.New(readError.Error())
 		}
@@ -58,10 +62,11 @@ func (c *cloneServer) relaySegmentRequest(writer http.ResponseWriter, request *h
 	return err
 }
 
-func (c *cloneServer) relayToPeer(writer http.ResponseWriter, request *http.Request, peer protocol.Member) (isAnswered bool, err error) {
+func (s *Server) relayToPeer(writer http.ResponseWriter, request *http.Request, peer protocol.Member) (isAnswered bool, err error) {
 	ctx, stall := httpclient.StartStallTimer(request.Context(), peerStallTimeout)
 	defer stall.Stop()
-	response, err := c.callPeer(ctx, request.Method, peer, request.URL.Path+"?"+request.URL.Query().Encode()+"&"+clonesource.LocalParameter+"=true")
+	path := request.URL.Path + "?" + request.URL.Query().Encode() + "&" + clonesource.LocalParameter + "=true"
+	response, err := s.callPeer(ctx, request.Method, peer, path)
 	if err != nil {
 		return false, err
 	}
@@ -73,7 +78,9 @@ func (c *cloneServer) relayToPeer(writer http.ResponseWriter, request *http.Requ
 		}
 		return false, err
 	}
-	writer.Header()["Content-Type"], writer.Header()["Content-Length"] = response.Header["Content-Type"], response.Header["Content-Length"]
+	for _, name := range []string{"Content-Type", "Content-Length"} {
+		writer.Header()[name] = response.Header[name]
+	}
 	writer.WriteHeader(response.StatusCode)
 	if _, err := io.CopyBuffer(flushingWriter{writer}, stall.MonitorBody(response.Body), make([]byte, 256<<10)); err != nil {
 		panic(http.ErrAbortHandler)

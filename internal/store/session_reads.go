@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
@@ -65,4 +67,45 @@ func readLedgerHashes(segments *segmentstore.Store, query protocol.LedgerQuery) 
 		return err
 	})
 	return hashes, err
+}
+
+// readRunningDigest answers protocol.ReadRequests.RunningDigest. After a failure the coordinator asks again.
+func (s *session) readRunningDigest(segments *segmentstore.Store, ledger chain.Sequence) {
+	answer := new(protocol.RunningDigest)
+	read := func(source *segment.Reader) error {
+		summary, err := source.ReadSummary(ledger)
+		answer.Segment, answer.Digest = source.Info().Receipt.Range, summary.RunningDigest
+		return err
+	}
+	if err := segments.Read(ledger, read); err != nil {
+		if err := s.found.getDirectory().ReadSegment(s.ctx, ledger, read); err != nil {
+			return
+		}
+		answer.IsFound = true
+	}
+	s.addReadResult(func(results *protocol.ReadResults) { results.RunningDigest = answer })
+}
+
+// checkRows answers protocol.ReadRequests.CheckRows. For a segment that cannot be checked now, the coordinator asks again.
+func (s *session) checkRows(segments *segmentstore.Store, ranges []chain.Range) {
+	history := nodeHistory{reader: s.reader}
+	for _, ledgers := range ranges {
+		checkpoint := ledgers.First.Checkpoint()
+		previous, err := history.GetState(s.ctx, checkpoint-chain.CheckpointLedgers)
+		if err != nil {
+			continue
+		}
+		_ = segments.Read(checkpoint, func(source *segment.Reader) error {
+			missing, err := source.FindBucketWithoutRow(previous)
+			if err != nil {
+				return err
+			}
+			result := protocol.RowCheck{Segment: ledgers}
+			if !missing.IsZero() {
+				result.Failure = fmt.Sprintf("the new buckets of checkpoint %d include %s, which has no row", checkpoint, missing)
+			}
+			s.addReadResult(func(results *protocol.ReadResults) { results.CheckedRows = append(results.CheckedRows, result) })
+			return nil
+		})
+	}
 }
