@@ -108,3 +108,17 @@ func TestFlagReferenceNamesEveryFlag(t *testing.T) {
 		})
 	}
 }
+
+func TestHelpAgreesWithTheManual(t *testing.T) {
+	t.Parallel()
+	for arguments, expected := range map[string]string{
+		"--help":           "4 'member remove' waits",
+		"store add --help": "store_names too, right away",
+	} {
+		var stdout, stderr strings.Builder
+		code := runCommandLine(t.Context(), strings.Fields(arguments), &stdout, &stderr)
+		if code != exitSuccess || !strings.Contains(stdout.String(), expected) {
+			t.Errorf("%s: expected %q, actual exit code %d and %q", arguments, expected, code, stdout.String())
+		}
+	}
+}

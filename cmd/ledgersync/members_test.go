@@ -346,7 +346,7 @@ func TestOneCoordinatorAndOneStoreNeedNoName(t *testing.T) {
 	cluster.startWorker("worker")
 	cluster.requireSynced(source)
 	cluster.administer("status")
-	startCommand(t, "status", "--node", cluster.url).requireExit(t, exitSuccess, "store store-0", "synced ledger")
+	startCommand(t, "status", "--node", cluster.url).requireExit(t, exitSuccess, ", store-0\n", "synced ledger")
 }
 
 func TestSyncResumesWithFewerCoordinatorsAndADamagedLayout(t *testing.T) {

@@ -154,7 +154,7 @@ func WriteStatus(output io.Writer, status *protocol.Status) error {
 	}
 	t.addRow("network", status.Identity.Passphrase)
 	t.addRow("cluster", fmt.Sprintf("engine %s, %d replicas, leader %s in epoch %d", status.Identity.Engine, status.Replicas, status.Leader, status.Epoch))
-	t.addRow("voters", strings.Join(status.Voters, ", "))
+	t.addRow("voters", formatVoters(status.Voters))
 	t.addRow("placement", formatPlacement(status.Placement))
 	t.addRow("settings", formatSettings(status.Settings))
 	for _, difference := range status.SettingsDifferences {

@@ -19,3 +19,15 @@ func TestStatusSeparatesTheWatermarkFromTheSyncedLedger(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusRepeatsNoRoleAndCountsOneGroupInTheSingular(t *testing.T) {
+	voters := []string{"coordinator coordinator-0", "store store-1", "store a", "store coordinator-2"}
+	for groupCount, expected := range map[int]string{1: "1 replica group", 2: "2 replica groups"} {
+		var actual strings.Builder
+		err := WriteStatus(&actual, &protocol.Status{Voters: voters, Placement: protocol.PlacementStatus{Groups: groupCount}})
+		pattern := regexp.MustCompile(`voters +coordinator-0, store-1, store a, store coordinator-2\nplacement +` + expected + `\n`)
+		if err != nil || !pattern.MatchString(actual.String()) {
+			t.Errorf("expected %s, actual error %v and:\n%s", pattern, err, &actual)
+		}
+	}
+}

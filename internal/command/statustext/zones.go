@@ -4,10 +4,12 @@ import (
 	"strings"
 
 	"ledgersync/internal/wire/protocol"
+
+	"github.com/dustin/go-humanize/english"
 )
 
 func formatPlacement(placement protocol.PlacementStatus) string {
-	text := formatCount(placement.Groups) + " replica groups"
+	text := formatCount(placement.Groups) + " " + english.PluralWord(placement.Groups, "replica group", "")
 	if placement.SegmentsMisplaced > 0 {
 		text += ", " + formatCount(placement.SegmentsMisplaced) + " segments outside them"
 	}
@@ -15,6 +17,18 @@ func formatPlacement(placement protocol.PlacementStatus) string {
 		text += ", " + formatCount(placement.SegmentsSharingZone) + " segments with copies that share a zone"
 	}
 	return text
+}
+
+// formatVoters lists voters, each "ROLE NAME", and omits the role where the name starts with it.
+func formatVoters(voters []string) string {
+	labels := make([]string, len(voters))
+	for index, voter := range voters {
+		labels[index] = voter
+		if role, name, _ := strings.Cut(voter, " "); strings.HasPrefix(name, role+"-") {
+			labels[index] = name
+		}
+	}
+	return strings.Join(labels, ", ")
 }
 
 func (t table) addZones(status *protocol.Status) {

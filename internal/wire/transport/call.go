@@ -43,6 +43,8 @@ func encodeError(err error) error {
 	return connect.NewError(connect.CodeUnavailable, err)
 }
 
+var errOtherSecret = errors.New("the peer has another cluster secret; copy the same secret file to every machine")
+
 func decodeError(err error) error {
 	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeFailedPrecondition {
 		return &RefusedError{Reason: remote.Message()}
@@ -51,7 +53,7 @@ func decodeError(err error) error {
 		return &RefusedError{Reason: "a worker's secret does not permit this call; give the cluster secret"}
 	}
 	if _, isForeign := errors.AsType[*tls.CertificateVerificationError](err); isForeign {
-		return fmt.Errorf("the peer has another cluster secret; copy the same secret file to every machine: %w", err)
+		return fmt.Errorf("%w: %w", errOtherSecret, err)
 	}
 	return err
 }

@@ -118,8 +118,7 @@ func (c *LeaderClient) pollCoordinators(ctx context.Context, excluded *string, a
 			if acceptsRefusal && isRefused(result.err) {
 				return nil, result.err
 			}
-			// A refusal names the cause, so it outranks the failure to reach another coordinator.
-			if isRefused(result.err) || !isRefused(lastError) {
+			if rankPollError(result.err) >= rankPollError(lastError) {
 				lastError = result.err
 			}
 		case <-ctx.Done():
@@ -129,6 +128,17 @@ func (c *LeaderClient) pollCoordinators(ctx context.Context, excluded *string, a
 			return nil, fmt.Errorf("no leader among coordinators %v: %w", c.addresses, ctx.Err())
 		}
 	}
+}
+
+// rankPollError orders the errors of polls. One that names a cause outranks the failure to reach another coordinator.
+func rankPollError(err error) int {
+	switch {
+	case isRefused(err):
+		return 2
+	case errors.Is(err, errOtherSecret):
+		return 1
+	}
+	return 0
 }
 
 // pollCoordinator polls one coordinator until ctx ends.

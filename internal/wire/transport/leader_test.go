@@ -6,8 +6,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"ledgersync/internal/testutil/bubble"
 )
 
 const silentProcedure = "/ledgersync.Test/RunSilentSession"
@@ -117,4 +121,28 @@ func TestQueuedCommandsOfAnEndedSessionAreNotApplied(t *testing.T) {
 	if appliedCount == commandCount || !strings.Contains(err.Error(), "injected end") {
 		t.Errorf("expected fewer than %d applied commands and the leader's error, actual %d and %v", commandCount, appliedCount, err)
 	}
+}
+
+func TestWrongSecretOutranksAnUnreachableCoordinator(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		running := t.Listen()
+		go func() { _ = Serve(t.Context(), running, deriveFromSecrets(GenerateSecret()), http.NewServeMux()) }()
+		// Only the first dial of the running coordinator succeeds, so every later error is a refused connection.
+		var hasDialed atomic.Bool
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address == running.Addr().String() && !hasDialed.Swap(true) {
+				return t.Dial(ctx, network, address)
+			}
+			time.Sleep(retryInterval)
+			return nil, syscall.ECONNREFUSED
+		}
+		client := NewLeaderClient(deriveFromSecrets(GenerateSecret()).WithDialer(dial), []string{running.Addr().String(), "stopped:7700"})
+		defer client.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), leaderWarningDelay)
+		defer cancel()
+		if _, err := client.findLeader(ctx, false); !errors.Is(err, errOtherSecret) {
+			t.Errorf("expected %q, actual %q", errOtherSecret, err)
+		}
+		time.Sleep(retryInterval) // The last dials return.
+	})
 }
