@@ -89,6 +89,31 @@ func TestLongBacklogOfDigestsIsSentToAFewStores(t *testing.T) {
 	})
 }
 
+func TestStoreThatReachesNoReceiverIsSentALongBacklog(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const count = 3 * storeset.MaxDirectDigests
+		n, stores := newTestNode(t, session.ReceiverStoreCount+3)
+		time.Sleep(lateDuration) // Once all are connected, the receivers are the first by name.
+		others := stores[session.ReceiverStoreCount:]
+		getMember := func(store *fakeStore) protocol.Member {
+			return protocol.Member{Name: store.hello.Name, Address: getAddress(store.host)}
+		}
+		for index, reached := range [][]protocol.Member{nil, {getMember(others[0])}, {getMember(stores[0])}} {
+			others[index].update(func() { others[index].peers = &protocol.PeerReport{Reached: reached} })
+		}
+		receipts := listReceipts(0, count-1)
+		upload(receipts, stores[0], stores[1])
+		n.waitForWatermark(receipts[count-1].Range.Last)
+		time.Sleep(lateDuration)
+		expected := listDigests(stores[0])
+		for index, expectedCount := range []int{count, count, storeset.MaxDirectDigests} {
+			if actual := listDigests(others[index]); !slices.Equal(actual, expected[:expectedCount]) {
+				t.Errorf("store %d: expected the first %d stitched digests, actual %d digests", index, expectedCount, len(actual))
+			}
+		}
+	})
+}
+
 func TestWatermarkWaitsUntilOneStoreHasItsDigests(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, stores := newTestNode(t, 2*session.ReceiverStoreCount+1)

@@ -3,8 +3,10 @@ package storeset
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"ledgersync/internal/coordinator/session"
+	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -39,6 +41,8 @@ type digestSender struct {
 	stitchedChecksum *prefixChecksum // shared by all senders
 	// isReceiver is true if the store is sent a backlog of any length. See selectDigestReceivers.
 	isReceiver bool
+	// cutOffTime is since when the store has had a long backlog and reached no receiver, or zero.
+	cutOffTime time.Time
 	// initialCount is the number of digests with which the store connected.
 	initialCount int
 	// uncompared describes digests that this session has not sent: the initial ones, and later those fetched from peers. It may be nil.
@@ -99,7 +103,8 @@ func (d *digestSender) fillCommand(command *protocol.StoreCommand, digests []cha
 }
 
 // selectDigestReceivers selects the session.ReceiverStoreCount working stores with the most digests, so the choice is stable.
-func (s *Set) selectDigestReceivers() {
+// It adds each store that cannot fetch its backlog from those.
+func (s *Set) selectDigestReceivers(now time.Time) {
 	var sessions []*Session
 	for name := range s.members {
 		if session := s.getSession(name); session != nil {
@@ -117,9 +122,27 @@ func (s *Set) selectDigestReceivers() {
 	})
 	for index, candidate := range sessions {
 		isReceiver := index < session.ReceiverStoreCount
+		if !isReceiver && computeRank(sessions[0])-computeRank(candidate) > MaxDirectDigests {
+			isReceiver = candidate.updateCutOff(now, sessions[:session.ReceiverStoreCount])
+		}
 		if isReceiver && !candidate.digests.isReceiver {
 			candidate.Wake.Notify()
 		}
 		candidate.digests.isReceiver = isReceiver
 	}
+}
+
+// updateCutOff reports whether the store has reached none of receivers for longer than a new session takes to probe them.
+func (s *Session) updateCutOff(now time.Time, receivers []*Session) bool {
+	isReached := func(receiver *Session) bool {
+		return s.peers == nil || slices.Contains(s.peers.Reached, receiver.address)
+	}
+	if slices.ContainsFunc(receivers, isReached) {
+		s.digests.cutOffTime = time.Time{}
+		return false
+	}
+	if s.digests.cutOffTime.IsZero() {
+		s.digests.cutOffTime = now
+	}
+	return now.Sub(s.digests.cutOffTime) >= timers.FailoverDelay
 }

@@ -220,7 +220,7 @@ func (s *Set) updateRoles(now time.Time) {
 // UpdateMembers follows the record, and marks a store that stays away as lost.
 func (s *Set) UpdateMembers(now time.Time, configuredTimeout time.Duration) {
 	s.updateRoles(now)
-	s.selectDigestReceivers()
+	s.selectDigestReceivers(now)
 	for name, store := range s.members {
 		session := s.getSession(name)
 		if session != nil {
