@@ -37,7 +37,7 @@ func (f exportFormat) validate() error {
 	case f.name != formatDataLake && f.layout != export.LakeLayout{}:
 		return newUsageError("--ledgers-per-batch and --batches-per-partition need --format %s", formatDataLake)
 	case f.name != formatParquet && f.parquet != export.ParquetOptions{}:
-		return newUsageError("--from, --to and --ledgers-per-file need --format %s", formatParquet)
+		return newUsageError("--from, --to, --ledgers-per-file and --check-files need --format %s", formatParquet)
 	case ledgers.Last != 0 && ledgers.Last < ledgers.First:
 		return newUsageError("--to is %d, expected at least --from, which is %d", ledgers.Last, ledgers.First)
 	case f.parquet.LedgersPerFile > export.MaxLedgersPerFile:
@@ -84,6 +84,8 @@ adds the missing rows.`,
 	command.Flags().Uint32Var((*uint32)(&format.parquet.Ledgers.Last), "to", 0, "last `ledger` of Parquet tables (default: the watermark)")
 	command.Flags().Uint32Var(&format.parquet.LedgersPerFile, "ledgers-per-file", 0,
 		fmt.Sprintf("`number` of ledgers in a file of new Parquet tables (default %d)", export.DefaultLedgersPerFile))
+	command.Flags().BoolVar(&format.parquet.ChecksFiles, "check-files", false,
+		"read the existing Parquet files of the range whole, and replace damaged ones")
 	return command
 }
 

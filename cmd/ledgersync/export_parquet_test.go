@@ -127,6 +127,7 @@ func TestExportRefusesFlagsOfAnotherFormatAndInvalidRanges(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "tables")
 	for arguments, expected := range map[string]string{
 		"--from 5":                                    "need --format parquet",
+		"--check-files":                               "need --format parquet",
 		"--format data-lake --to 5":                   "need --format parquet",
 		"--format parquet --ledgers-per-batch 2":      "need --format data-lake",
 		"--format parquet --classic-events":           "needs --format data-lake",

@@ -29,6 +29,8 @@ type ParquetOptions struct {
 	Ledgers chain.Range
 	// LedgersPerFile is the size of a partition. By default it is that of the existing files, or DefaultLedgersPerFile.
 	LedgersPerFile uint32
+	// ChecksFiles reads each existing file whole before it is kept, and replaces the partition of a damaged one.
+	ChecksFiles bool
 }
 
 // A partition is an aligned range of ledgers. It has one file in each table, which holds consecutive ledgers of it.
@@ -39,6 +41,7 @@ type parquetExporter struct {
 	watermark      chain.Sequence
 	networkID      chain.Hash
 	ledgersPerFile chain.Sequence
+	checksFiles    bool
 	// fileSizes has the size in bytes of each file that existed at the start.
 	fileSizes map[string]int64
 }
@@ -56,7 +59,7 @@ func RunParquet(ctx context.Context, client *nodeclient.Client, options Options,
 	}
 	e := &parquetExporter{
 		exporter:  exporter{client: client, options: options, summary: Summary{FirstLedger: ledgers.First, Checkpoint: ledgers.Last}},
-		watermark: status.Watermark, networkID: archive.ComputeNetworkID(status.Identity.Passphrase),
+		watermark: status.Watermark, networkID: archive.ComputeNetworkID(status.Identity.Passphrase), checksFiles: selection.ChecksFiles,
 	}
 	if e.store, err = objectstore.Open(options.Directory); err != nil {
 		return Summary{}, err
@@ -101,7 +104,13 @@ func (e *parquetExporter) exportPartition(ctx context.Context, requested chain.R
 			completeCount++
 		}
 	}
-	if completeCount == len(warehouse.Tables) {
+	isKept := completeCount == len(warehouse.Tables)
+	if isKept && e.checksFiles {
+		if isKept, err = e.checkPartition(ctx, e.getPartitionStart(requested.First)); err != nil {
+			return fmt.Errorf("%s: %w", e.store, err)
+		}
+	}
+	if isKept {
 		for range completeCount {
 			e.countKept()
 		}

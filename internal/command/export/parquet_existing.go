@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"regexp"
 	"slices"
@@ -90,6 +91,26 @@ func (e *parquetExporter) describePartition(ctx context.Context, start chain.Seq
 		}
 	}
 	return descriptions, nil
+}
+
+// checkPartition reads the files of a partition, and reports whether each has its checksum.
+func (e *parquetExporter) checkPartition(ctx context.Context, start chain.Sequence) (isIntact bool, _ error) {
+	for _, table := range warehouse.Tables {
+		key := getParquetKey(table, start)
+		content, sizeBytes, err := e.store.Get(ctx, key, 0)
+		if err == nil {
+			err = warehouse.CheckFile(content, sizeBytes)
+			_ = content.Close() // It was only read.
+		}
+		if errors.Is(err, warehouse.ErrDamaged) {
+			slog.Warn("a file is damaged, so its partition is written again", "file", key)
+			return false, nil
+		}
+		if err != nil {
+			return false, fmt.Errorf("check %s: %w", key, err)
+		}
+	}
+	return true, nil
 }
 
 // readDescription reports an absent file, and one without a valid footer, as not intact.

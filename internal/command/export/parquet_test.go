@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,19 +35,21 @@ type parquetNode struct {
 	passphrase string
 	watermark  chain.Sequence
 	handler    http.Handler
+	// checksFiles is export.ParquetOptions.ChecksFiles.
+	checksFiles bool
 }
 
 func newParquetNode(t *testing.T, transactionsPerLedger float64) *parquetNode {
 	parameters := generatortest.NewPublicParameters(383, transactionsPerLedger)
 	source := segmenttest.ReplayChain(t, generatortest.GenerateFrom(t, parameters), 383)
-	return &parquetNode{t, source, generator.GetPassphrase(parameters), 383, serveMeta(source)}
+	return &parquetNode{t, source, generator.GetPassphrase(parameters), 383, serveMeta(source), false}
 }
 
 func (n *parquetNode) runExport(location string, first, last chain.Sequence, ledgersPerFile uint32) (export.Summary, error) {
 	status := n.source.NewStatus(n.watermark)
 	status.Identity.Passphrase = n.passphrase
 	return export.RunParquet(n.t.Context(), n.source.StartNode(n.t, status, n.handler), export.Options{Directory: location},
-		export.ParquetOptions{Ledgers: chain.Range{First: first, Last: last}, LedgersPerFile: ledgersPerFile})
+		export.ParquetOptions{Ledgers: chain.Range{First: first, Last: last}, LedgersPerFile: ledgersPerFile, ChecksFiles: n.checksFiles})
 }
 
 // exportAll returns the files of one undisturbed export with partitions of 100 ledgers.
@@ -97,6 +100,36 @@ func TestParquetExportNeverLosesOrRepeatsARow(t *testing.T) {
 		t.Errorf("repair: expected 5 kept files, actual summary %+v and error %v", summary, err)
 	}
 	requireFiles(t, directory, expected)
+}
+
+func TestParquetExportReplacesADamagedFileIfItChecksThem(t *testing.T) {
+	node, directory := newParquetNode(t, 2), t.TempDir()
+	_, err := node.runExport(directory, 0, 0, 100)
+	require.NoError(t, err)
+	expected := readDirectory(t, directory)
+	for _, key := range []string{"ledgers/0000000100.parquet", "token_movements/0000000300.parquet"} {
+		content := slices.Clone(expected[key])
+		require.NoError(t, warehouse.CheckFile(bytes.NewReader(content), int64(len(content))))
+		for offset := range content {
+			content[offset] ^= 1 << (offset % 8)
+			require.ErrorIs(t, warehouse.CheckFile(bytes.NewReader(content), int64(len(content))), warehouse.ErrDamaged, "offset %d", offset)
+			content[offset] = expected[key][offset]
+		}
+	}
+
+	const damagedKey = "operations/0000000100.parquet"
+	content := slices.Clone(expected[damagedKey])
+	content[100]++
+	require.NoError(t, os.WriteFile(filepath.Join(directory, damagedKey), content, 0o600))
+	node.checksFiles = true
+	// The request has a part of the partition, and the new files must have all its ledgers.
+	for _, expectedWrittenCount := range []uint64{5, 0} {
+		summary, err := node.runExport(directory, 150, 0, 0)
+		if err != nil || summary.FilesWritten != expectedWrittenCount || summary.FilesKept != 15-expectedWrittenCount {
+			t.Errorf("expected %d written of 15 files, actual summary %+v and error %v", expectedWrittenCount, summary, err)
+		}
+		requireFiles(t, directory, expected)
+	}
 }
 
 func TestParquetExportResumesBrokenRepliesAndWritesNoWrongMeta(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress/zstd"
 
@@ -63,12 +64,15 @@ func ReadDescription(content io.ReaderAt, sizeBytes int64) (description Descript
 
 type tableWriter[Row any] struct {
 	*parquet.GenericWriter[Row]
+	output       *checksumWriter
 	flushedBytes int64
 }
 
 func newTableWriter[Row any](output io.Writer, description []byte) *tableWriter[Row] {
-	return &tableWriter[Row]{GenericWriter: parquet.NewGenericWriter[Row](output,
+	checksummed := &checksumWriter{output: output, digest: xxhash.New()}
+	return &tableWriter[Row]{output: checksummed, GenericWriter: parquet.NewGenericWriter[Row](checksummed,
 		parquet.Compression(compression), parquet.KeyValueMetadata(descriptionKey, string(description)),
+		parquet.KeyValueMetadata(checksumKey, checksumPlaceholder),
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain), // More readers support it than the library's default.
 	)}
 }
@@ -80,6 +84,14 @@ func (w *tableWriter[Row]) writeRows(rows ...Row) error {
 	err := w.Flush()
 	w.flushedBytes = w.Size()
 	return err
+}
+
+// finish writes the remaining rows and the footer.
+func (w *tableWriter[Row]) finish() error {
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	return w.output.finish(w.Close)
 }
 
 // Writer writes one file of each table.
@@ -121,5 +133,5 @@ func (w *Writer) writeRows() error {
 
 // Close writes the remaining rows and the footers. It does not close the outputs.
 func (w *Writer) Close() error {
-	return cmp.Or(w.ledgers.Close(), w.transactions.Close(), w.operations.Close(), w.movements.Close(), w.tokenMovements.Close())
+	return cmp.Or(w.ledgers.finish(), w.transactions.finish(), w.operations.finish(), w.movements.finish(), w.tokenMovements.finish())
 }
