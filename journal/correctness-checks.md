@@ -31,7 +31,7 @@ The 300 seeds, the 100 workers, the controls of all scripts and the timings were
 
 ## Timings
 
-The [manual](#cost-of-the-correctness-fixes) has those of 210aac5. An earlier series by the same method had one run with slow queries, which did not recur and is unexplained:
+[Cost of the correctness fixes](#cost-of-the-correctness-fixes), below, has those of 210aac5. An earlier series by the same method had one run with slow queries, which did not recur and is unexplained:
 
 | Figure | 3652da2 | e56eedc |
 |---|---|---|
