@@ -24,7 +24,7 @@ const (
 // each of those so that its parts finish together.
 func (s *Scheduler) assignChunks(now time.Time) {
 	s.startUrgentRetry(now)
-	idle := s.takeOverLoadingLeases(now, s.listIdleWorkers(now))
+	idle := s.takeOverRepeatingLeases(now, s.takeOverLoadingLeases(now, s.listIdleWorkers(now)))
 	if len(idle) == 0 && !slices.ContainsFunc(s.orphans, func(h rangeReservation) bool { return now.After(h.until) }) {
 		return
 	}
@@ -70,6 +70,30 @@ func (s *Scheduler) takeOverLoadingLeases(now time.Time, idle []*worker) []*work
 		chunk := run{first: s.size.Index(l.Range.First), last: s.size.Index(l.Range.Last)}
 		if workerIndex := s.findRetainingWorker(idle, chunk.first); workerIndex >= 0 {
 			s.recordLoadTime(chunk.first, max(now.Sub(l.startTime).Seconds(), s.getLoadSeconds(chunk.first)))
+			s.cancelLease(l)
+			s.startChunk(now, idle[workerIndex], chunk)
+			idle = slices.Delete(idle, workerIndex, workerIndex+1)
+		}
+	}
+	return idle
+}
+
+// takeOverRepeatingLeases moves each lease that is still replaying committed segments, to get past a bad snapshot, to the
+// idle worker that has just replayed up to its first needed range. It returns the workers that stay idle.
+func (s *Scheduler) takeOverRepeatingLeases(now time.Time, idle []*worker) []*worker {
+	if len(idle) == 0 {
+		return idle
+	}
+	for _, l := range slices.Collect(s.iterateLeases(protocol.LeaseReplay)) {
+		current := s.size.Index(l.Replayed + 1)
+		chunk := run{first: max(current, s.firstNeeded), last: s.size.Index(l.Range.Last)}
+		for chunk.first <= chunk.last && !s.isNeeded(chunk.first) {
+			chunk.first++
+		}
+		if isRepeating := current < chunk.first && chunk.first <= chunk.last; !isRepeating || l.isRetry {
+			continue
+		}
+		if workerIndex := s.findRetainingWorker(idle, chunk.first); workerIndex >= 0 {
 			s.cancelLease(l)
 			s.startChunk(now, idle[workerIndex], chunk)
 			idle = slices.Delete(idle, workerIndex, workerIndex+1)

@@ -78,6 +78,8 @@ type harness struct {
 	wholeCheckpoints bool
 	remoteLevel      int
 	losesUploads     bool // the stores acknowledge uploads and never report them
+	// delaysResults makes a worker report the end of a lease one step after the stores have reported its last segment.
+	delaysResults bool
 	// rejectsContent makes each failure one that only a replay shows.
 	rejectsContent bool
 	// failsAtRandom, if not nil, is drawn for each read of a probe that would fail. The read passes unless it returns true.
@@ -340,6 +342,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		aligned := testSize.Range(index)
 		h.SetCoverage(index, h.covered[index], h.covered[index] == aligned.Last && l.Range.First <= aligned.First)
 	}
+	mayEnd := !h.delaysResults || l.Replayed >= last
 	for range max(1, w.ledgersPerStep/chain.Sequence(len(w.leases))) {
 		if l.Replayed >= last || h.needsTransientFile(l) {
 			break
@@ -359,7 +362,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 	if l.Kind == protocol.LeaseFollow && l.Replayed == last && l.Uploaded < last {
 		upload() // after hung uploads
 	}
-	if l.Kind.IsOpenEnded() || l.Replayed < last {
+	if l.Kind.IsOpenEnded() || l.Replayed < last || !mayEnd {
 		return nil
 	}
 	w.retainedLedger = l.Replayed
