@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -136,20 +137,25 @@ func (r *pageReader) readFile(buffer []byte, offset int64) error {
 
 // ReadAt requires that the range is within the content.
 func (r *pageReader) ReadAt(content []byte, offset int64) (int, error) {
+	return r.readExcept(content, offset, nil)
+}
+
+// readExcept is ReadAt that does not write the pages for which isKept is set. Its index 0 is the page that holds offset. It may be nil.
+func (r *pageReader) readExcept(content []byte, offset int64, isKept []atomic.Bool) (int, error) {
 	if len(content) > transferBytes {
 		buffer := largeReadPool.Get().(*[largeReadBytes]byte)
 		defer largeReadPool.Put(buffer)
-		return r.readThrough(buffer[:], content, offset)
+		return r.readThrough(buffer[:], content, offset, isKept)
 	}
 	buffer := transferPool.Get().(*[transferBytes]byte)
 	defer transferPool.Put(buffer)
-	return r.readThrough(buffer[:], content, offset)
+	return r.readThrough(buffer[:], content, offset, isKept)
 }
 
-// readThrough is ReadAt with a buffer for the pages.
-func (r *pageReader) readThrough(buffer, content []byte, offset int64) (int, error) {
+// readThrough is readExcept with a buffer for the pages.
+func (r *pageReader) readThrough(buffer, content []byte, offset int64, isKept []atomic.Bool) (int, error) {
 	end := min((offset+int64(len(content))+pagePayloadBytes-1)/pagePayloadBytes*pageBytes, r.fileBytes)
-	count := 0
+	count, firstPageNumber := 0, offset/pagePayloadBytes
 	for count < len(content) {
 		pageNumber := offset / pagePayloadBytes
 		pages := buffer[:min(int64(len(buffer)), end-pageNumber*pageBytes)]
@@ -161,9 +167,13 @@ func (r *pageReader) readThrough(buffer, content []byte, offset int64) (int, err
 			if err != nil {
 				return count, err
 			}
-			copied := copy(content[count:], payload[offset%pagePayloadBytes:])
-			count += copied
-			offset += int64(copied)
+			payload = payload[offset%pagePayloadBytes:]
+			payload = payload[:min(len(payload), len(content)-count)]
+			if isKept == nil || !isKept[pageNumber-firstPageNumber].Load() {
+				copy(content[count:], payload)
+			}
+			count += len(payload)
+			offset += int64(len(payload))
 			pageNumber++
 		}
 	}

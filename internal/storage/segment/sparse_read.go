@@ -32,7 +32,7 @@ func (d *ledgerDecoder) readExcerpt(row *ledgerRow, cache *BlockCache, read func
 	pages := &d.pages
 	if cached := cache.acquire(d.reader, row.block); cached != nil {
 		defer cache.release(cached)
-		pages = &cached.pages
+		pages = new(cached.pages) // neededBytes and isSlow belong to this excerpt.
 	} else if pages.reader == nil || pages.block != row.block {
 		d.closeBlock()
 		pages.reset(d.reader, row.block)
