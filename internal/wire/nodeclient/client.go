@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	json "github.com/go-json-experiment/json/v1" // It has the rules of encoding/json, and decodes a page of a statement faster.
 
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/archive"
@@ -219,7 +220,7 @@ func newJSONConsumer(reply any) func(io.Reader) error {
 		if err == nil {
 			err = json.Unmarshal(content, reply)
 		}
-		if failure, isSyntax := errors.AsType[*json.SyntaxError](err); isSyntax && failure.Offset == int64(len(content)) {
+		if _, isSyntax := errors.AsType[*json.SyntaxError](err); isSyntax && endsWithinValue(content) {
 			err = errTruncatedJSON
 		}
 		if err != nil {
@@ -227,6 +228,12 @@ func newJSONConsumer(reply any) func(io.Reader) error {
 		}
 		return nil
 	}
+}
+
+// endsWithinValue reports whether content is the start of a JSON value, but not a whole one.
+func endsWithinValue(content []byte) bool {
+	err := json.NewDecoder(bytes.NewReader(content)).Decode(new(json.RawMessage))
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
 }
 
 // GetStatus returns the node's status.
