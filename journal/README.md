@@ -149,6 +149,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 
 ## Independent checks
 
+- [Why each known issue remains](open-issues.md)
 - [The independent check](independent-check.md)
 - [Checks of the correctness fixes](correctness-checks.md)
 - [Release review](release-review.md)
