@@ -1,8 +1,11 @@
 package signature
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // Bounds of a batch. Larger batches cost less for each signature (journal/signatures.md).
@@ -33,20 +36,22 @@ func (c *check) getKey() *[32]byte { return (*[32]byte)(c.input[32:]) }
 
 // Pool holds what concurrent batch verifications share. It is safe for concurrent use.
 type Pool struct {
-	slots     chan struct{} // one element for each running goroutine; unlike a semaphore, a wait allocates nothing
-	keys      *keyCache
-	buffers   sync.Pool // of *[maxBatchSignatures]check
-	equations sync.Pool // of *equation
+	concurrency int
+	slots       *semaphore.Weighted // one for each running goroutine
+	keys        *keyCache
+	buffers     sync.Pool // of *[maxBatchSignatures]check
+	equations   sync.Pool // of *equation
 }
 
 // NewPool returns a pool that runs at most concurrency goroutines, and keeps
 // at most keyCacheBytes of decompressed public keys.
 func NewPool(concurrency int, keyCacheBytes int64) *Pool {
 	return &Pool{
-		slots:     make(chan struct{}, concurrency),
-		keys:      newKeyCache(keyCacheBytes),
-		buffers:   sync.Pool{New: func() any { return new([maxBatchSignatures]check) }},
-		equations: sync.Pool{New: func() any { return newEquation() }},
+		concurrency: concurrency,
+		slots:       semaphore.NewWeighted(int64(concurrency)),
+		keys:        newKeyCache(keyCacheBytes),
+		buffers:     sync.Pool{New: func() any { return new([maxBatchSignatures]check) }},
+		equations:   sync.Pool{New: func() any { return newEquation() }},
 	}
 }
 
@@ -64,10 +69,10 @@ type Deferred struct {
 // NewDeferred returns a Deferred for about expectedCount signatures.
 func (p *Pool) NewDeferred(expectedCount int) *Deferred {
 	d := &Deferred{pool: p, batchSize: maxBatchSignatures}
-	if cap(p.slots) > maxSharingThreads {
+	if p.concurrency > maxSharingThreads {
 		d.batchSize /= 2
 	}
-	if batchCount := cap(p.slots) / threadsPerBatch; batchCount > 1 {
+	if batchCount := p.concurrency / threadsPerBatch; batchCount > 1 {
 		d.batchSize = min(max(expectedCount/batchCount, minBatchSignatures), d.batchSize)
 	}
 	return d
@@ -84,10 +89,10 @@ func (d *Deferred) Verify(key *[32]byte, message []byte, signature *[64]byte) bo
 	if d.count++; d.count == d.batchSize {
 		full := d.buffer
 		d.buffer, d.count = nil, 0
-		d.pool.slots <- struct{}{}
+		_ = d.pool.slots.Acquire(context.Background(), 1) // It fails only if its context ends.
 		d.running.Go(func() {
 			d.verifyBatch(full, d.batchSize)
-			<-d.pool.slots
+			d.pool.slots.Release(1)
 		})
 	}
 	return true
