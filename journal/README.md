@@ -130,6 +130,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [The commands besides sync](other-commands.md)
 - [Account files](account-files.md)
 - [Atomic output](atomic-output.md)
+- [Shared plumbing](plumbing.md)
 
 ## Simulation and CI
 
