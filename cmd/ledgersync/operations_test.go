@@ -332,7 +332,11 @@ func TestSettingsApplyReplacesAMirrorOfTheConfiguration(t *testing.T) {
 	require.NoError(t, os.WriteFile(cluster.configPath, []byte(edited), 0o600))
 	cluster.administer("settings", "apply")
 	cluster.startWorker("fast")
-	status := cluster.requireSynced(source)
+	cluster.requireSynced(source)
+	// The store may report the last segment before the worker reports its statistics.
+	status := cluster.waitForStatus("the statistics of a mirror", func(status *protocol.Status) bool {
+		return slices.ContainsFunc(status.Mirrors, func(listed protocol.MirrorStatus) bool { return listed.FilesVerified > 0 })
+	})
 	expectedName, err := mirror.NormalizeURL(added.url)
 	require.NoError(t, err)
 	if len(status.Mirrors) != 1 || status.Mirrors[0].URL != expectedName || status.Mirrors[0].FilesVerified == 0 {
