@@ -25,3 +25,9 @@ The seed passed six of six runs, four of them with the fault before the identity
 ## Cost
 
 None.
+
+## Recurrence
+
+`sim campaign --kinds store-writes --seeds 856652373` failed in the same way, on busy cores. A new store now writes its identity file twice: for its first vote, and again once the node's chain is committed.
+The fault fell between the two, so the file existed although the store had never served. The harness now asks whether the store has ever opened its segments.
+`TestWriteErrorsEndForVerifyOnlyIfTheStoreHasNeverOpenedItsSegments` has each case, since a real run rarely meets that interval.

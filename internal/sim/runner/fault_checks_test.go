@@ -8,8 +8,13 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"ledgersync/internal/nodestate"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -46,4 +51,24 @@ func TestFailedWriteIsRecordedWithoutAWrappedError(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(emulation.Directory, failedWriteFileName)); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestWriteErrorsEndForVerifyOnlyIfTheStoreHasNeverOpenedItsSegments(t *testing.T) {
+	store := &Process{Name: "store-0", Directory: t.TempDir(), Controller: &localController{}}
+	fireFault := func() *plannedFault {
+		fault := planFaults([]scenario.ProcessFault{{Action: scenario.ActionFailWrites, Role: scenario.RoleStore}})[0]
+		fault.expectBlameForIOErrors(store)
+		return fault
+	}
+	require.True(t, fireFault().hasPreventedInitialization(store), "empty directory")
+
+	require.NoError(t, nodestate.WriteIdentity(vfs.OS{}, store.Directory, nodestate.Owner{NodeID: "node"}, nil))
+	earlyFault := fireFault()
+	require.True(t, earlyFault.hasPreventedInitialization(store), "identity file without a chain")
+
+	segments, err := segmentstore.Open(segmentstore.Options{FS: vfs.OS{}, Directory: store.Directory})
+	require.NoError(t, err)
+	require.NoError(t, segments.Close())
+	require.False(t, earlyFault.hasPreventedInitialization(store), "segments opened during the fault")
+	require.False(t, fireFault().hasPreventedInitialization(store), "segments opened before the fault")
 }

@@ -50,8 +50,8 @@ type plannedFault struct {
 	report            FiredFault
 	// workersWithoutWrites holds the targets of scenario.ActionFailWrites or scenario.ActionFailChunks whose engine has not failed yet.
 	workersWithoutWrites []*Process
-	// storesWithoutIdentity holds the targets of scenario.ActionFailWrites that had no identity file when it fired.
-	storesWithoutIdentity []*Process
+	// uninitializedStores holds the targets of scenario.ActionFailWrites that had never opened their segments when it fired.
+	uninitializedStores []*Process
 	// isolatedSegments holds those on the disks of a zone when it was cut off.
 	isolatedSegments []chain.Range
 }

@@ -2,7 +2,9 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,8 +16,8 @@ import (
 
 // expectBlameForIOErrors notes what status must say about target, whose writes, reads or chunks have begun to fail.
 func (f *plannedFault) expectBlameForIOErrors(target *Process) {
-	if f.Role == scenario.RoleStore && f.Action == scenario.ActionFailWrites && isIdentityAbsent(target) {
-		f.storesWithoutIdentity = append(f.storesWithoutIdentity, target)
+	if f.Role == scenario.RoleStore && f.Action == scenario.ActionFailWrites && !isInitialized(target) {
+		f.uninitializedStores = append(f.uninitializedStores, target)
 	}
 	if f.Role == scenario.RoleWorker { // It may finish a small chain without another write or chunk.
 		f.workersWithoutWrites = append(f.workersWithoutWrites, target)
@@ -39,19 +41,26 @@ func isIdentityAbsent(member *Process) bool {
 	return isFileAbsent(member.GetFS(), filepath.Join(member.Directory, stateFileNames[scenario.FileIdentity]))
 }
 
-// hasPreventedIdentity reports whether store had no identity file when its writes began to fail, and still has none.
-func (f *plannedFault) hasPreventedIdentity(store *Process) bool {
-	return slices.Contains(f.storesWithoutIdentity, store) && isIdentityAbsent(store)
+// isInitialized reports whether store has ever opened its segments, which it needs to serve. The identity file
+// does not show that: a new store writes it for its first vote, and again once the node's chain is committed.
+func isInitialized(store *Process) bool {
+	_, err := store.GetFS().List(filepath.Join(store.Directory, "segments"))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// initializeUnwritableStores ends each scenario.ActionFailWrites that has kept a new store from writing its identity. Such a
+// hasPreventedInitialization reports whether store was uninitialized when its writes began to fail, and still is.
+func (f *plannedFault) hasPreventedInitialization(store *Process) bool {
+	return slices.Contains(f.uninitializedStores, store) && !isInitialized(store)
+}
+
+// initializeUnwritableStores ends each scenario.ActionFailWrites that has kept a new store from opening its segments. Such a
 // store has never served, and verify needs every store. It returns an error unless the store then serves within the stall timeout.
 func (r *run) initializeUnwritableStores(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.StallTimeout)
 	defer cancel()
 	for _, store := range selectRole(r.cluster, cluster.RoleStore) {
 		fault := r.injector.affected[store]
-		if fault == nil || !fault.hasPreventedIdentity(store) {
+		if fault == nil || !fault.hasPreventedInitialization(store) {
 			continue
 		}
 		fault.stopEffects()
@@ -63,7 +72,7 @@ func (r *run) initializeUnwritableStores(ctx context.Context) error {
 		if _, err := client.GetHeader(ctx, 1); err != nil {
 			return fmt.Errorf("%s does not serve ledger 1 after its write errors have ended: %w", store.Name, err)
 		}
-		fmt.Fprintf(r.Diagnostics, "Ended the write errors of %s, which had no identity, for verify.\n", store.Name)
+		fmt.Fprintf(r.Diagnostics, "Ended the write errors of %s, which was uninitialized, for verify.\n", store.Name)
 	}
 	return nil
 }
