@@ -38,7 +38,7 @@ func TestReplayWaitsForTheFirstInventoryOfEveryStore(t *testing.T) {
 		n.waitForStatus("the start of the sync", func(status *protocol.Status) bool {
 			return status.State == protocol.StateSyncing && len(status.Workers) == 1
 		})
-		n.requireWatermark(0)
+		require.Nil(t, n.requireWatermark(0).Clone, "status.Clone of a node without a clone source")
 		if leases := worker.listLeases(); len(leases) > 0 && time.Since(startTime) < cloning.SourceTimeout {
 			t.Fatalf("expected no lease before the inventory or the timeout, actual %+v", leases)
 		}

@@ -243,17 +243,21 @@ func (l *leader) addCloneStatus(status *protocol.Status) {
 	if !c.isActive || status.State == protocol.StateSynced {
 		return
 	}
-	status.Clone = &protocol.CloneStatus{
-		SourceLedger: planner.GetEnd(), SourceSyncing: c.awaitsSourceSync, BytesPerSecond: l.progress.CloneBytesPerSecond,
-	}
+	var sources []string
 	for _, url := range l.options.CloneSources {
 		// The monitor has reported an error.
-		if source, err := clonesource.Open(url); err == nil && !slices.Contains(status.Clone.Sources, source.String()) {
-			status.Clone.Sources = append(status.Clone.Sources, source.String())
+		if source, err := clonesource.Open(url); err == nil && !slices.Contains(sources, source.String()) {
+			sources = append(sources, source.String())
 		}
 	}
 	if planner.HasFound() {
-		status.Clone.Sources = append(status.Clone.Sources, cloning.FoundSourceName)
+		sources = append(sources, cloning.FoundSourceName)
+	}
+	if len(sources) == 0 { // A node that only awaits the inventories of its stores is not cloning.
+		return
+	}
+	status.Clone = &protocol.CloneStatus{
+		Sources: sources, SourceLedger: planner.GetEnd(), SourceSyncing: c.awaitsSourceSync, BytesPerSecond: l.progress.CloneBytesPerSecond,
 	}
 	isIdleForSource := c.awaitsSourceSync && len(running) == 0
 	if status.Progress.Limit == protocol.LimitMirrors || isIdleForSource {
