@@ -44,7 +44,10 @@ func (f *foundFiles) setAsideSegments() error {
 		source, target := filepath.Join(f.storeDirectory, name), filepath.Join(found, name)
 		names, err := fileSystem.List(source)
 		isEmpty := err == nil && len(names) == 0
-		if isEmpty || errors.Is(err, fs.ErrNotExist) {
+		if isEmpty {
+			continue
+		}
+		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		err = cmp.Or(err, fileSystem.MkdirAll(target))

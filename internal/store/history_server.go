@@ -41,7 +41,7 @@ func (h *historyServer) handleStitchedMeta(response http.ResponseWriter, request
 	if first == 0 || ledgers.Count() == 0 {
 		return fmt.Errorf("%w: ledger %d is not stitched", storeclient.ErrNotFound, first)
 	}
-	keepAlive := storehttp.StartKeepAlive(response) // Each read and write of the admitted requests is bounded.
+	keepAlive := storehttp.StartKeepAlive(response) // Each read and write of the requests with a memory grant is bounded.
 	defer keepAlive.Stop()
 	grant, err := h.metaMemory.Acquire(request.Context(), metaBatchBytes+2*h.reader.GetLargestLedgerBytes())
 	if err != nil {

@@ -101,7 +101,10 @@ func (s *server) countSegmentBytes() (segmentBytes uint64) {
 // deferInitialization returns nil if err, the error of acceptIdentity, is a disk error of a store without
 // segments. The session then stays open, so that the leader reports that error, while openOnCommit tries again.
 func (s *session) deferInitialization(err error) error {
-	if errors.Is(err, nodestate.ErrOtherNode) || errors.Is(err, vfs.ErrBlocked) {
+	if errors.Is(err, nodestate.ErrOtherNode) { // No retry can succeed.
+		return err
+	}
+	if errors.Is(err, vfs.ErrBlocked) {
 		return err
 	}
 	if s.countSegmentBytes() > 0 {

@@ -47,8 +47,11 @@ func (r *replicaChecker) hasAllReplicas(ledgers chain.Range, checks []reader.Seg
 func (r *replicaChecker) hasStitchedContent(ctx context.Context, receipt *chain.Receipt) (bool, error) {
 	for offset, digest := range receipt.CheckpointDigests {
 		ledger, err := r.reader.ReadLedger(ctx, receipt.GetDigestLedger(offset))
-		if err != nil || ledger.RunningDigest != digest {
+		if err != nil {
 			return false, err
+		}
+		if ledger.RunningDigest != digest {
+			return false, nil
 		}
 	}
 	return true, nil

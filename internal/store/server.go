@@ -85,11 +85,14 @@ func openServer(ctx context.Context, options Options, directory *nodestate.Direc
 	s.reader = s.newReader(leader)
 	s.replicas = &replicaChecker{reader: s.reader}
 	s.createServers(leader)
-	err := registerMetrics(s)
-	if err == nil && s.initial.Chain != nil {
-		err = s.openSegments(*s.initial.Chain)
+	if err := registerMetrics(s); err != nil {
+		s.close()
+		return nil, err
 	}
-	if err != nil {
+	if s.initial.Chain == nil { // acceptIdentity opens the segments.
+		return s, nil
+	}
+	if err := s.openSegments(*s.initial.Chain); err != nil {
 		s.close()
 		return nil, err
 	}

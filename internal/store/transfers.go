@@ -98,8 +98,11 @@ func (t *transferServer) handleSpareBytes(response http.ResponseWriter, request 
 // copySegment asks each source at most once, and returns the error of the last.
 func (t *transferServer) copySegment(ctx context.Context, segments *segmentstore.Store, request protocol.CopyRequest) (err error) {
 	for _, source := range request.Sources {
-		if segments.Holds(request.Range) || ctx.Err() != nil {
-			return ctx.Err()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if segments.Holds(request.Range) { // An upload has supplied it meanwhile.
+			return nil
 		}
 		if err = t.copyObjects(ctx, segments, source.Address, request.Range); err == nil {
 			err = t.client.FetchSegment(ctx, source.Address, request.Range, func(content io.Reader, sizeBytes int64) error {

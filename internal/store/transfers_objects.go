@@ -83,12 +83,17 @@ func (t *transferServer) copyObjects(ctx context.Context, segments *segmentstore
 	}
 	for name, sizeBytes := range sizes {
 		id, err := segment.ParseObjectID(name)
-		if err == nil && !segments.Objects.HoldsObject(id) {
-			offset := segments.Objects.GetObjectOffset(id, sizeBytes)
-			err = t.client.FetchObject(ctx, address, name, offset, func(content io.Reader) error {
-				return t.handlePutError(segments.Objects.PutTrustedObject(id, offset, sizeBytes, content))
-			})
+		if err != nil {
+			return err
 		}
+		isIntact := segments.Objects.HoldsObject(id)
+		if isIntact {
+			continue
+		}
+		offset := segments.Objects.GetObjectOffset(id, sizeBytes)
+		err = t.client.FetchObject(ctx, address, name, offset, func(content io.Reader) error {
+			return t.handlePutError(segments.Objects.PutTrustedObject(id, offset, sizeBytes, content))
+		})
 		if err != nil {
 			return err
 		}

@@ -64,7 +64,10 @@ func (s *Server) newFetchWithMerge(request *http.Request, commitCheckpoint chain
 		}
 		err := s.mirrors.fetchBucket(ctx, hash, isUnproven, consumer.consumeContent)
 		lacksGoodCopy := !consumer.isFinal(err) && !isUnproven && !mirror.IsTransientFailure(err)
-		if !lacksGoodCopy || commitCheckpoint == 0 {
+		if !lacksGoodCopy {
+			return err
+		}
+		if commitCheckpoint == 0 { // The inputs of a merge are unknown.
 			return err
 		}
 		if mergeError := s.mergeBucket(ctx, id, true, consumer.consumeContent); mergeError == nil {

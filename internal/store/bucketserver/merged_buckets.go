@@ -50,11 +50,13 @@ func (s *Server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastRes
 		timeout = inputLoadTimeout
 	}
 	inputs, err := s.planMerge(ctx, id, timeout)
-	if err == nil && !isLastResort {
-		err = s.checkMergeInputs(inputs, bucketcache.IsUrgent(ctx))
-	}
 	if err != nil {
 		return err
+	}
+	if !isLastResort {
+		if err := s.checkMergeInputs(inputs, bucketcache.IsUrgent(ctx)); err != nil {
+			return err
+		}
 	}
 	if err := s.loadInputs(ctx, inputs); err != nil {
 		return err
@@ -96,7 +98,13 @@ func (s *Server) loadInput(ctx context.Context, input *mergeInput) error {
 		route := input.routes[0]
 		route.AllowsRace = len(input.routes) > 1
 		_, err := s.options.Client.QueryBucket(ctx, route, input.Hash, nil)
-		if err == nil || !route.AllowsRace || errors.Is(err, storeclient.ErrNotFound) {
+		if err == nil {
+			return nil
+		}
+		if !route.AllowsRace { // No other store is left.
+			return err
+		}
+		if errors.Is(err, storeclient.ErrNotFound) { // The rival has the same sources.
 			return err
 		}
 		input.routes = input.routes[1:]
@@ -106,11 +114,15 @@ func (s *Server) loadInput(ctx context.Context, input *mergeInput) error {
 // probeInput sets input.status. A rival that has the bucket replaces a first store that lacks it.
 func (s *Server) probeInput(ctx context.Context, input *mergeInput) {
 	input.status = s.options.Client.ProbeBucket(ctx, input.routes[0].Address, input.Hash)
-	if input.status != storeclient.BucketAbsent || len(input.routes) == 1 {
+	if input.status != storeclient.BucketAbsent {
+		return
+	}
+	if len(input.routes) == 1 { // It has no rival.
 		return
 	}
 	if s.options.Client.ProbeBucket(ctx, input.routes[1].Address, input.Hash) == storeclient.BucketComplete {
-		input.routes, input.status = input.routes[1:], storeclient.BucketComplete
+		input.routes = input.routes[1:]
+		input.status = storeclient.BucketComplete
 	}
 }
 

@@ -53,7 +53,8 @@ func (s *Server) handleMergedQuery(response http.ResponseWriter, request *http.R
 }
 
 func parseParts(hashes, addresses []string) (parts []storeclient.LoadedBucket, _ error) {
-	if len(hashes) != len(addresses) || len(hashes) == 0 || len(hashes) > maxMergedPartCount {
+	isCountValid := len(hashes) > 0 && len(hashes) <= maxMergedPartCount
+	if !isCountValid || len(hashes) != len(addresses) {
 		return nil, fmt.Errorf("the request has %d parts and %d peers, expected 1 to %d of both", len(hashes), len(addresses), maxMergedPartCount)
 	}
 	for index, text := range hashes {

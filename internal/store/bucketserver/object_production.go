@@ -173,10 +173,13 @@ func sendFrame(output io.Writer, content *io.SectionReader) error {
 		return err
 	}
 	sentBytes, err := transport.CopyBulk(output, content)
-	if err == nil && sentBytes < content.Size() {
+	if err != nil {
+		return err
+	}
+	if sentBytes < content.Size() {
 		return fmt.Errorf("the file of an object ends %d bytes early", content.Size()-sentBytes)
 	}
-	return err
+	return nil
 }
 
 // handleObjectProgress answers storeclient.Client.FetchObjectProgress.

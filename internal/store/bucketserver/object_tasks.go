@@ -74,7 +74,10 @@ func (t *objectTaskTable) releaseCopies(id segment.ObjectID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for key, task := range t.tasks {
-		if key.id != id || key.peerAddress == "" {
+		if key.id != id {
+			continue
+		}
+		if key.peerAddress == "" { // An encoding stays required.
 			continue
 		}
 		task.isRequired = false

@@ -34,7 +34,10 @@ func (p peerBucket) GetLoadRate(ctx context.Context) (int64, error) {
 func (s *Server) findRival(request *http.Request, hash chain.Hash) bucketcache.Rival {
 	parameters := request.URL.Query()
 	route := storeclient.BucketRoute{Address: parameters.Get(storeclient.PeerParameter)}
-	if route.Address == "" || !parameters.Has(storeclient.RaceParameter) {
+	if route.Address == "" {
+		return nil
+	}
+	if !parameters.Has(storeclient.RaceParameter) {
 		return nil
 	}
 	route.CommitCheckpoint = parseRank(request).Checkpoint

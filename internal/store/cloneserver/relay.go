@@ -51,7 +51,10 @@ func (s *Server) relaySegmentRequest(
 	writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store, ledgers chain.Range,
 ) error {
 	err := s.relayRequest(writer, request, segments, ledgers.First)
-	if !errors.Is(err, fs.ErrNotExist) || isLocalOnly(request) {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if isLocalOnly(request) { // The store that relays the request decides.
 		return err
 	}
 	for _, readError := range s.options.Reader.ReadAllLedgers(request.Context(), chain.Range{First: ledgers.First, Last: ledgers.First}) {

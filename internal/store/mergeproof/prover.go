@@ -145,7 +145,10 @@ func (p *Prover) proveSegment(ctx context.Context, segments *segmentstore.Store,
 	if ledgers.Last > p.options.Reader.GetReportedLedger() {
 		return false
 	}
-	if p.options.IsBusy() || ctx.Err() != nil {
+	if p.options.IsBusy() {
+		return false
+	}
+	if ctx.Err() != nil {
 		return false
 	}
 	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {

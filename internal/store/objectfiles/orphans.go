@@ -63,7 +63,10 @@ func (d *Directory) adoptObjects(names []string) (replaced map[objectFile]bool) 
 	replaced = map[objectFile]bool{}
 	for _, name := range names {
 		file, isValid := parseObjectName(name)
-		if !isValid || filepath.Ext(name) != objectSuffix {
+		if !isValid {
+			continue
+		}
+		if filepath.Ext(name) != objectSuffix {
 			continue
 		}
 		held := objectFile{file.id, d.GetObjectSize(file.id)}

@@ -82,7 +82,10 @@ func (d *Directory) OpenObjectFile(id segment.ObjectID, isVerified bool) (Object
 	writers := slices.Clone(d.writers)
 	d.mutex.Unlock()
 	for _, writer := range writers {
-		if writer.id != id || writer.followedPath == "" {
+		if writer.id != id {
+			continue
+		}
+		if writer.followedPath == "" { // Only an encoding is followed.
 			continue
 		}
 		if file, err := d.options.FS.Open(writer.followedPath); err == nil { // It may have been renamed.

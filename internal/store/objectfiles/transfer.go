@@ -157,7 +157,10 @@ func copyAndProveObject(output io.Writer, rest io.Reader, id segment.ObjectID, p
 
 // publishTransfer is publishObject, except that an object without a proof of its hash never replaces an intact one, which may be stitched.
 func (d *Directory) publishTransfer(path string, added objectFile, isProven bool) error {
-	if isProven || d.GetObjectSize(added.id) == 0 {
+	if isProven {
+		return d.publishObject(path, added)
+	}
+	if d.GetObjectSize(added.id) == 0 {
 		return d.publishObject(path, added)
 	}
 	isIntact := d.HoldsObject(added.id)

@@ -109,14 +109,14 @@ func (c *checksumFiles) bindChecksums(held *entry, source *segment.Reader) *segm
 func (c *checksumFiles) loadChecksums(held *entry, source *segment.Reader) (segment.PageChecksums, error) {
 	held.checksumMutex.Lock()
 	defer held.checksumMutex.Unlock()
-	if checksums := c.unsaved.get(held); checksums != nil && source.MatchesProvenancePages(checksums) {
+	isOfSource := func(checksums segment.PageChecksums) bool {
+		return checksums != nil && source.MatchesProvenancePages(checksums)
+	}
+	if checksums := c.unsaved.get(held); isOfSource(checksums) {
 		return checksums, nil
 	}
-	if content, err := vfs.ReadFile(c.fileSystem, c.getChecksumPath(held)); err == nil && len(content) > crc32.Size {
-		checksums := content[:len(content)-crc32.Size]
-		if bytes.HasSuffix(content, computeChecksumTrailer(held, checksums)) && source.MatchesProvenancePages(checksums) {
-			return checksums, nil
-		}
+	if checksums := c.readChecksums(held); isOfSource(checksums) {
+		return checksums, nil
 	}
 	ctx := context.Background() // The proof outlasts a request that times out, so that its retry succeeds.
 	if err := c.proofSlots.Acquire(ctx, 1); err != nil {
@@ -139,14 +139,33 @@ func (c *checksumFiles) flush() {
 	}
 	err := c.fileSystem.MkdirAll(c.directory)
 	for held, checksums := range unsaved {
-		isMember := c.table.isMember(held)
-		if isMember && err == nil {
+		if !c.table.isMember(held) {
+			c.unsaved.remove(held)
+			continue
+		}
+		if err == nil { // The first failure ends the writes of this call.
 			err = c.writeChecksums(held, checksums)
 		}
-		if !isMember || err == nil {
+		if err == nil {
 			c.unsaved.remove(held)
 		}
 	}
+}
+
+// readChecksums returns nil if the checksum file of held is absent, unreadable or damaged.
+func (c *checksumFiles) readChecksums(held *entry) segment.PageChecksums {
+	content, err := vfs.ReadFile(c.fileSystem, c.getChecksumPath(held))
+	if err != nil {
+		return nil
+	}
+	if len(content) <= crc32.Size {
+		return nil
+	}
+	checksums := content[:len(content)-crc32.Size]
+	if !bytes.HasSuffix(content, computeChecksumTrailer(held, checksums)) {
+		return nil
+	}
+	return checksums
 }
 
 func (c *checksumFiles) writeChecksums(held *entry, checksums segment.PageChecksums) error {

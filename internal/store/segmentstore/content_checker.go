@@ -56,7 +56,10 @@ func (c *contentChecker) checkClonedMerges(
 		return run.Range.Contains(checkpoint) && run.ClonedFrom != ""
 	})
 	isProvable := c.proveMerges != nil && info.Capabilities.Has(chain.CapabilityMeta)
-	if !isCloned || !isProvable {
+	if !isCloned {
+		return "", nil
+	}
+	if !isProvable {
 		return "", nil
 	}
 	switch err := c.proveMerges(ctx, source, checkpoint); {

@@ -88,7 +88,7 @@ func (c *Converter) convertSegment(ctx context.Context, held *entry) (isReplaced
 		return false, s.handleReadError(held, err)
 	}
 	defer opened.release()
-	if opened.reader.Info().FormatVersion == segment.FormatVersion && !opened.reader.HasUnredactedSource() {
+	if hasCurrentFormat(opened.reader) {
 		_, err := s.checksums.loadChecksums(held, opened.reader) // so that no query waits for their proof
 		held.isCurrentFormat.Store(err == nil)
 		return false, s.handleReadError(held, err)
@@ -117,6 +117,11 @@ func (c *Converter) convertSegment(ctx context.Context, held *entry) (isReplaced
 	return err == nil, err
 }
 
+// hasCurrentFormat reports whether the file of source needs no conversion.
+func hasCurrentFormat(source *segment.Reader) bool {
+	return source.Info().FormatVersion == segment.FormatVersion && !source.HasUnredactedSource()
+}
+
 // reserveConversionSpace waits until sizeBytes fit beside the conversions in progress, and fails if they do not fit alone.
 func (c *Converter) reserveConversionSpace(sizeBytes int64) (release func(), _ error) {
 	s := c.store
@@ -125,7 +130,10 @@ func (c *Converter) reserveConversionSpace(sizeBytes int64) (release func(), _ e
 	for {
 		otherBytes := c.runningBytes.Load()
 		freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory)
-		if err != nil || freeBytes >= s.Disk.ComputeRequiredBytes(otherBytes+sizeBytes) { // If it is unknown, the write decides.
+		if err != nil { // If the free space is unknown, the write decides.
+			break
+		}
+		if freeBytes >= s.Disk.ComputeRequiredBytes(otherBytes+sizeBytes) {
 			break
 		}
 		if otherBytes == 0 {

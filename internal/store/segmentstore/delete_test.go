@@ -45,8 +45,7 @@ func TestQuarantinedSegmentOutlastsTheAbsenceOfItsObject(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
 	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
 	fileSystem := memfs.New()
-	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}})
-	require.NoError(t, err)
+	s := openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
 	for id, object := range objects {
 		require.NoError(t, s.Objects.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
@@ -99,8 +98,7 @@ func TestObjectThatAppearsAfterOpenIsKeptAndUsed(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
 	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
 	fileSystem := memfs.New()
-	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}})
-	require.NoError(t, err)
+	s := openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
 	s.orphanTimeout = 0
 	require.NoError(t, fileSystem.MkdirAll(filepath.Join(testDirectory, "objects")))
@@ -124,8 +122,7 @@ func TestObjectThatAppearsAfterOpenIsKeptAndUsed(t *testing.T) {
 func TestQuarantinedSegmentOutlastsAnUnmarkedOneOfOtherContent(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 1})
 	other := segmenttest.NewChain(t, segmenttest.Parameters{Seed: 2, LedgerCount: 63, MaxTransactions: 1})
-	s, err := Open(Options{FS: memfs.New(), Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}})
-	require.NoError(t, err)
+	s := openTestStore(t, memfs.New(), testChainIdentity)
 	defer s.Close()
 	ledgers, isReplaced := source.GetRange(), func(chain.Range) bool { return false }
 	require.NoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))

@@ -40,7 +40,10 @@ func FindStoredAnchor(fileSystem vfs.FS, directory string, anchors []chain.Ancho
 		index, _ := slices.BinarySearchFunc(anchors, held.id.Range.Last+1, func(anchor chain.Anchor, ledger chain.Sequence) int {
 			return cmp.Compare(anchor.Ledger, ledger)
 		})
-		if index == 0 || !held.id.Range.Contains(anchors[index-1].Ledger) {
+		if index == 0 { // Every anchor is above the segment.
+			continue
+		}
+		if !held.id.Range.Contains(anchors[index-1].Ledger) {
 			continue
 		}
 		if ledger, err := readStoredLedger(fileSystem, filepath.Join(directory, name), held.sizeBytes, anchors[index-1].Ledger); err == nil {

@@ -73,7 +73,10 @@ func (s *Store) MeasureArchiveLayout(ctx context.Context, id segment.ObjectID) (
 		if err != nil {
 			return ErrNotHeld
 		}
-		if bucket.Storage != segment.StorageObject || bucket.GetObjectID() != id {
+		if bucket.Storage != segment.StorageObject {
+			return ErrNotHeld
+		}
+		if bucket.GetObjectID() != id {
 			return ErrNotHeld
 		}
 		layout, err = s.Objects.MeasureArchiveLayout(ctx, id, bucket.SizeBytes)

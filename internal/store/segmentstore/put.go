@@ -81,7 +81,7 @@ func (s *Store) receive(path string, source io.Reader, observer io.Writer) (rece
 		return nil, nil, nil, localdisk.WriteError{Err: err}
 	}
 	added = &entry{id: info.Receipt.GetSegmentID(), sizeBytes: sizeBytes, isUpload: true}
-	added.isCurrentFormat.Store(info.FormatVersion == segment.FormatVersion && !reader.HasUnredactedSource())
+	added.isCurrentFormat.Store(hasCurrentFormat(reader))
 	return &info.Receipt, added, run, nil
 }
 

@@ -11,7 +11,6 @@ import (
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs/memfs"
-	"ledgersync/internal/wire/protocol"
 )
 
 // A worker may upload under any ID, and a store checks only the page checksums.
@@ -19,7 +18,7 @@ func TestUnprovenTransferReplacesOnlyADamagedObject(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
 	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
 	fileSystem := memfs.New()
-	s := openTestStore(t, fileSystem, protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64})
+	s := openTestStore(t, fileSystem, testChainIdentity)
 	for id, object := range objects {
 		var other bytes.Buffer
 		require.NoError(t, segment.WriteObject(&other, id, func(file io.Writer) error {

@@ -11,13 +11,12 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/localdisk"
-	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
 func TestUploadsLeaveSpaceForTheNextIndexMerge(t *testing.T) {
 	source, fileSystem := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 21, MaxTransactions: 50}), memfs.New()
-	s := openTestStore(t, fileSystem, protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64})
+	s := openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
 	var runBytes int
 	for sequence := chain.Sequence(1); sequence <= 20; sequence++ {
@@ -37,7 +36,7 @@ func TestUploadsLeaveSpaceForTheNextIndexMerge(t *testing.T) {
 
 func TestFullDiskIsReportedWithoutAnUpload(t *testing.T) {
 	fileSystem := memfs.New()
-	s := openTestStore(t, fileSystem, protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64})
+	s := openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
 	fileSystem.SetCapacity(0)
 	if err := s.Disk.GetSpace().FullError; !errors.Is(err, storeclient.ErrDiskFull) {

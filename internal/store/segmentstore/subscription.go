@@ -67,7 +67,10 @@ func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[Inve
 		}
 		for batch := range slices.Chunk(described, inventoryBatchSize) {
 			changes, err := u.readReceipts(batch)
-			if !yield(InventoryBatch{Changes: changes}, err) || err != nil {
+			if !yield(InventoryBatch{Changes: changes}, err) {
+				return
+			}
+			if err != nil {
 				return
 			}
 		}
