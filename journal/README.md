@@ -38,6 +38,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Chunks that waited, and live ledgers that came late](recovery-times.md)
 - [The coordinator at the size of the public network](coordinator-scale.md)
 - [Splitting the leader](leader-structure.md)
+- [Splitting the store](store-structure.md)
 - [Replica groups and zones](placement.md)
 
 ## Mirrors and other sources
