@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Nodes and backups of earlier builds must open with BINARY, with the same content digest and the same answers.
 
-Usage: upgrade_matrix.py BINARY [--no-trigger] [--engine-none] [--sigterm] [BUILD...]
+Usage: upgrade_matrix.py BINARY [--no-trigger] [--engine-none] [--sigterm] [--kill] [BUILD...]
 BUILD names the file ledgersync-BUILD in $OLD_BINARY_DIRECTORY.
 --no-trigger makes BINARY write the nodes too. --sigterm stops mid-sync nodes with SIGTERM and synced ones with SIGKILL; the default is the reverse.
+--kill, which needs strace, kills BINARY at each step of the migration and within the conversion of a segment.
 Each build generates its own chain. Answers are compared with those before the upgrade, with those of a node that
 BINARY synced from genesis, and with the generated archive.
 """
@@ -12,6 +13,7 @@ from harness import *
 BUILDS = [word for word in sys.argv[2:] if not word.startswith("--")] or ["b07d963", "3b8b471", "3652da2", "ad0d03ff"]
 OLD_BINARY_DIRECTORY = Path(os.environ["OLD_BINARY_DIRECTORY"]).absolute()
 HAS_META, IS_SIGNAL_SWAPPED = "--engine-none" not in sys.argv, "--sigterm" in sys.argv
+HAS_KILLS = HAS_TRIGGER and "--kill" in sys.argv
 ENGINE_FLAGS = [] if HAS_META else ["--engine", "none"]
 TARGET_LEDGER, BLOCKED_CHECKPOINT = 2030, 1087
 OPENER.addheaders = [("Ledgersync-Accept-Cleared-Merges", "true")]
@@ -119,17 +121,67 @@ def list_old_commands(node: Node | Cluster, flags: list[object]) -> list[list[ob
             for name in ("coordinator-0", "store-0")]
 
 
+def kill_at_system_call(arguments: list[object], system_calls: str, paths: list[Path]) -> None:
+    """Runs BINARY until one of its processes enters one of system_calls on one of paths, and kills it before the call."""
+    trace_path = create_directory("strace-") / "trace"
+    trace_path.touch()
+    options = ["-f", "-o", trace_path, "-e", f"trace={system_calls}", "-e", f"inject={system_calls}:signal=KILL"]
+    process = spawn_process(["strace", *options, *(f"--trace-path={path}" for path in paths), BINARY, *arguments],
+                            trace_path.with_name("output.log"))
+    wait_until(lambda: process.poll() is not None or "killed by SIGKILL" in trace_path.read_text(), 60)
+    is_killed = "killed by SIGKILL" in trace_path.read_text()
+    kill_process(process)
+    require(is_killed, f"{arguments[0]} has not called {system_calls} on {paths[0]}: {get_last_lines(process.log_path.read_text())}")
+    log(f"killed {arguments[0]} at {system_calls} on {paths[0].relative_to(WORK_DIRECTORY)}")
+
+
+def kill_during_migration(arguments: list[object], directory: Path) -> None:
+    """Kills the command before it writes the identity of directory, and in its next run before it writes the record."""
+    if HAS_KILLS:
+        kill_at_system_call(arguments, "/^rename", [directory / "identity.json"])
+        kill_at_system_call(arguments, "/^(rename|pwrite)", [directory / "record"])
+
+
+def kill_during_conversion(arguments: list[object], directory: Path) -> None:
+    """Kills the command before it renames a converted segment, and in its next run while a segment has both files."""
+    if HAS_KILLS:
+        old_paths = sorted(directory.glob("segments/*.segment"))
+        kill_at_system_call(arguments, "/^rename", [directory / f"segments/{index}.tmp" for index in range(1, 9)])
+        kill_at_system_call(arguments, "/^unlink", old_paths)
+
+
+def interrupt_first_starts(node: Node | Cluster, flags: list[object], build: str) -> None:
+    if isinstance(node, Node):
+        arguments = ["sync", "--data", node.directory, "--listen", node.address, "--workers", 1, *flags]
+        for name in ("store-1", "coordinator-0"):
+            kill_during_migration(arguments, node.directory / name)
+        kill_during_conversion(arguments, node.directory / "store-0")
+        return
+    if build == "ad0d03ff":  # Its processes migrate their own directories.
+        for name in ("coordinator-0", "store-1"):
+            kill_during_migration(node.get_arguments(name), node.directory / name)
+    kill_during_conversion(node.get_arguments("store-0"), node.directory / "store-0")
+
+
+def run_upgrade(cluster: Cluster, name: str) -> None:
+    arguments = ["upgrade", "--config", cluster.config_path, "--data", cluster.directory / name]
+    if HAS_KILLS and name == "store-0":  # Only the first run changes the configuration.
+        kill_at_system_call(arguments, "/^rename", [cluster.config_path])
+    kill_during_migration(arguments, cluster.directory / name)
+    run_checked(*arguments)
+
+
 def upgrade_cluster(cluster: Cluster, build: str) -> list[str]:
     """Follows the steps of the changelog, with one directory at a time as on separate machines. Returns the violations."""
     cluster.binary, cluster.extra_flags["c"] = None, []
     violations = []
-    run_checked("upgrade", "--config", cluster.config_path, "--data", cluster.directory / "store-0")
+    run_upgrade(cluster, "store-0")
     if HAS_TRIGGER and build != "ad0d03ff":  # Its directories have no node ID.
         for name in cluster.coordinators + cluster.stores[1:]:
             exit_code, output = run_command(*cluster.get_arguments(name), timeout_seconds=20)
             if exit_code != 2 or "upgrade" not in output:
                 violations.append(f"{name} has exit code {exit_code} before its upgrade, expected 2: {get_last_lines(output)}")
-            run_checked("upgrade", "--config", cluster.config_path, "--data", cluster.directory / name)
+            run_upgrade(cluster, name)
     return violations
 
 
@@ -183,6 +235,7 @@ def check_upgrade(build, old_binary, reference, topology, phase):
         is_released.set()
     old_commands = list_old_commands(node, flags)
     violations = [] if topology == "sync" else upgrade_cluster(node, build)
+    interrupt_first_starts(node, flags, build)
     node.start(*flags, "--stores", 2) if topology == "sync" else node.start()
     first_watermark = (node.wait_for_status(bool) or {}).get("watermark", -1)
     is_released.set()
