@@ -60,9 +60,10 @@ func (r *syncRotation) waitForMirrorLedger() {
 	})
 }
 
-// restart stops process while segments are in flight.
+// restart stops process while segments are in flight. Only a kill may cause status 503 without a timeout.
 func (r *syncRotation) restart(process *restartableProcess, isKilled bool) {
 	r.load.setTargets(r.token, r.listQueryURLs(process)...)
+	r.load.allowUnavailable(isKilled)
 	if r.mirrorLedger.Add(128); isKilled {
 		require.NoError(r.t, process.Process.Kill())
 		process.waitForExit()
@@ -74,6 +75,7 @@ func (r *syncRotation) restart(process *restartableProcess, isKilled bool) {
 		process.waitForOutput(r.t, "msg=quorum")
 	}
 	r.waitForMirrorLedger()
+	r.load.allowUnavailable(false)
 	r.load.setTargets(r.token, r.listQueryURLs(nil)...)
 	r.load.waitForRequests()
 }

@@ -26,8 +26,12 @@ import (
 	"ledgersync/internal/testutil"
 )
 
+// minStoreTimeout is the shortest timeout that a store applies to a request of queryLoad: that of the first attempt to read from a peer.
+// A stall of the machine causes status 503 only through a timeout, and never shortens a request, so it explains no faster 503.
+const minStoreTimeout = time.Second
+
 // queryLoad sends requests without retries from several clients, of which half open a connection for each. Any failure fails the test,
-// except status 503, which a stall of the machine causes too. TestRotationFailsNoQuery of package simulator forbids it, in virtual time.
+// except status 503 after minStoreTimeout. TestRotationFailsNoQuery of package simulator forbids that too, in virtual time.
 type queryLoad struct {
 	t *testing.T
 	// mutex is shared by the requests in progress, so that setTargets waits for them as a load balancer does.
@@ -36,6 +40,8 @@ type queryLoad struct {
 	token        string
 	successCount atomic.Int64
 	stop         func()
+	// allowsUnavailable permits status 503 after any duration.
+	allowsUnavailable bool
 	// unavailableCount is the number of replies with status 503, which successCount lacks.
 	unavailableCount atomic.Int64
 }
@@ -73,19 +79,22 @@ func (l *queryLoad) sendRequest(client *http.Client, index int, path string) err
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+l.token)
+	startTime := time.Now()
 	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	switch response.StatusCode {
-	case http.StatusOK:
+	duration := time.Since(startTime)
+	mayBeUnavailable := l.allowsUnavailable || duration >= minStoreTimeout
+	switch {
+	case response.StatusCode == http.StatusOK:
 		l.successCount.Add(1)
-	case http.StatusServiceUnavailable:
+	case response.StatusCode == http.StatusServiceUnavailable && mayBeUnavailable:
 		l.unavailableCount.Add(1)
 	default:
-		return fmt.Errorf("%s: status %d, %s", request.URL, response.StatusCode, body)
+		return fmt.Errorf("%s: status %d after %v, %s", request.URL, response.StatusCode, duration, body)
 	}
 	return err
 }
@@ -94,6 +103,12 @@ func (l *queryLoad) setTargets(token string, urls ...string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.token, l.urls = token, urls
+}
+
+func (l *queryLoad) allowUnavailable(isAllowed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.allowsUnavailable = isAllowed
 }
 
 // waitForRequests returns once the present state has been under load.

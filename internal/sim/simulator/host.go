@@ -60,6 +60,8 @@ type incarnation struct {
 	emulation *runner.Emulation
 	cancel    context.CancelFunc
 	returned  chan struct{}
+	// hangups receives the SIGHUP of a store.
+	hangups chan os.Signal
 }
 
 func (h *host) Start() {
@@ -70,7 +72,7 @@ func (h *host) Start() {
 	}
 	i := &incarnation{
 		host: h, sockets: h.node.network.StartProcess(h.name), files: h.disk.NewView(),
-		registry: prometheus.NewRegistry(), returned: make(chan struct{}),
+		registry: prometheus.NewRegistry(), returned: make(chan struct{}), hangups: make(chan os.Signal, 1),
 		emulation: &runner.Emulation{EmulationSettings: h.node.spec.Emulation, Directory: h.process.Directory},
 	}
 	i.files.SetFault(i.applyDiskFaults)

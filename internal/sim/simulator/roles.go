@@ -97,7 +97,7 @@ func (i *incarnation) runStore(ctx context.Context, credentials *transport.Crede
 		return err
 	}
 	if protection.GetTokens != nil {
-		go protection.WatchFiles(ctx, nil, i.registry)
+		go protection.WatchFiles(ctx, i.hangups, i.registry)
 	}
 	listener, err := i.listenInternally(ctx)
 	if err != nil {

@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/runner"
@@ -16,7 +18,7 @@ import (
 )
 
 // These tests hold the promise that a rotation fails no query. Those of cmd/ledgersync rotate
-// through the commands and signals, in real time, where a stall of the machine may cause status 503.
+// through the commands and signals, in real time, where a stall of the machine may cause status 503 through a timeout.
 
 const (
 	rotationLastLedger = 63 + 128*15
@@ -95,6 +97,13 @@ func (r *rotation) rotateTokensAndCertificate() {
 	r.waitForStoreLines(1, reloaded+"tls_certificate")
 	r.waitForStatusCode(oldToken, http.StatusUnauthorized)
 	r.requireCertificateYear(2999)
+
+	// Only the signal reloads files that have not changed.
+	for _, store := range r.selectHosts(cluster.RoleStore) {
+		store.getIncarnation().hangups <- syscall.SIGHUP
+	}
+	r.waitForStoreLines(3, reloaded+"token_file")
+	r.waitForStoreLines(2, reloaded+"tls_certificate")
 }
 
 func (r *rotation) rotateClusterSecret() {
