@@ -124,6 +124,9 @@ func testBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 	if view := s.getView(); !view.lastReport.Disk.RefusesUploads() || !view.lastReport.Disk.HasBlockedWrite || s.hasSavedRecord() {
 		t.Errorf("expected an unwritable store without an acknowledgement, actual %+v", view.lastReport)
 	}
+	if s.getView().lastReport.Disk.IsFull {
+		t.Error("Disk.IsFull: expected false while HasBlockedWrite is true, since status shows it as a full disk")
+	}
 	requireLedger(t, s, source, 100)
 
 	close(isResumed)
