@@ -12,6 +12,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Syncing on 200 machines](multi-machine.md)
 - [The sizing model](model.md)
 - [Against a queue of equal chunks](chunk-queue-comparison.md)
+- [Against stellar-core and Horizon](peers.md)
 - [Syncing from saturated mirrors](mirror-bound.md)
 - [Figures of format 1](format-1-figures.md)
 
