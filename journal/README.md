@@ -155,6 +155,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Why each known issue remains](open-issues.md)
 - [The independent check](independent-check.md)
 - [Checks of the correctness fixes](correctness-checks.md)
+- [Check of upgrades and installation](upgrade-check.md)
 - [Release review](release-review.md)
 - [The second reading of replaced tests](replaced-tests.md)
 - [Independent check of races, the HTTP client and paged replies](transfer-and-reply-checks.md)
