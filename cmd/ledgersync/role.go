@@ -82,15 +82,17 @@ func (o *roleOptions) run(ctx context.Context, runRole func(context.Context) err
 	return err
 }
 
-// checkListenAddress refuses a malformed address of a port that opens later. address may be empty, or name an inherited socket.
+// checkListenAddress returns the error that opening a port later would give, so that a process exits before it joins its node.
+// Otherwise each restart by a supervisor would restart the node's timeout for it. address may be empty, or name an inherited socket.
 func checkListenAddress(flagName, address string) error {
 	if address == "" || strings.HasPrefix(address, endpoint.DescriptorPrefix) {
 		return nil
 	}
-	if err := endpoint.CheckAddress(address); err != nil {
-		return newUsageError("%s: %w", flagName, err)
+	listener, err := openListener(flagName, address, "")
+	if err != nil {
+		return err
 	}
-	return nil
+	return listener.Close()
 }
 
 // openListener listens at address, or if that is empty at defaultAddress or else a free port of its host.

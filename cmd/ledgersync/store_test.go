@@ -1,9 +1,14 @@
 package main
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ledgersync/internal/wire/transport"
 )
 
 func TestMeasureDirectoryStopsAtTheLimit(t *testing.T) {
@@ -19,4 +24,19 @@ func TestMeasureDirectoryStopsAtTheLimit(t *testing.T) {
 			t.Errorf("%+v: actual %d bytes", test, actual)
 		}
 	}
+}
+
+// A store that joined before each exit would restart its store_timeout, and its segments would never be copied.
+func TestStoreWithABusyQueryPortExitsBeforeItOpensItsDirectory(t *testing.T) {
+	t.Parallel()
+	busy, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer busy.Close()
+	_, coordinatorAddress := openInheritableSocket(t)
+	directory := filepath.Join(t.TempDir(), "store")
+	startCommand(t, "store", "--node-id", "node", "--coordinator-addresses", coordinatorAddress, "--data", directory,
+		"--secret-file", writeTestFile(t, "secret", string(transport.GenerateSecret())),
+		"--listen", busy.Addr().String(), "--internal-listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0",
+	).requireExit(t, exitFailure, "--listen", "address already in use")
+	require.NoDirExists(t, directory)
 }

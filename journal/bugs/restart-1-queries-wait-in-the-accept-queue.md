@@ -33,4 +33,7 @@ and the other stores accept from it. The log line `store opened` has the duratio
 
 ## Cost
 
-A port that is in use is reported only after the directory is open. The store is absent for as long as before.
+The store is absent for as long as before.
+
+The first version reported a port that is in use only after the store had joined. Restarted every second, such a store connected 20 times in 20 s, and was never declared lost with a `store_timeout` of 5 s,
+so its segments were not copied. The command now opens and closes the port once before it opens the directory. `TestStoreWithABusyQueryPortExitsBeforeItOpensItsDirectory` fails without that.
