@@ -165,3 +165,4 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [An independent check of past state, tokens, the warehouse and the prover](past-state-check.md)
 - [An independent check of objects in transfer, raced loads, staged reads and relayed digests](object-transfer-check.md)
 - [An independent check of hedges, bucket holders, lakes as sources and replaced tests](load-and-source-check.md)
+- [The final check of the promises](final-check.md)
