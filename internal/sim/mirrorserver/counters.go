@@ -35,6 +35,8 @@ const (
 // Counters is what a server has done since it started.
 type Counters struct {
 	Requests int64 `json:"requests"`
+	// GzipRequests is the part of Requests for gzip files, which state files and lake objects are not.
+	GzipRequests int64 `json:"gzip_requests"`
 	// BodyBytes counts the body bytes handed to the socket, of error pages too.
 	BodyBytes int64 `json:"body_bytes"`
 	// LakeBytes is the part of BodyBytes for the paths below LakePrefix.
@@ -56,10 +58,17 @@ type faultRecord struct {
 }
 
 type counters struct {
-	requests, bodyBytes, lakeBytes, bucketBytes atomic.Int64
+	requests, gzipRequests, bodyBytes, lakeBytes, bucketBytes atomic.Int64
 
 	mutex  sync.Mutex
 	faults map[scenario.FaultKind]*faultRecord
+}
+
+func (c *counters) addRequest(path string) {
+	c.requests.Add(1)
+	if strings.HasSuffix(path, ".gz") {
+		c.gzipRequests.Add(1)
+	}
 }
 
 func (c *counters) addBodyBytes(path string, byteCount int64) {
@@ -93,6 +102,7 @@ func (c *counters) addFault(kind scenario.FaultKind, path string) {
 func (s *Server) GetCounters() Counters {
 	result := Counters{
 		Requests:     s.counters.requests.Load(),
+		GzipRequests: s.counters.gzipRequests.Load(),
 		BodyBytes:    s.counters.bodyBytes.Load(),
 		LakeBytes:    s.counters.lakeBytes.Load(),
 		BucketBytes:  s.counters.bucketBytes.Load(),

@@ -38,5 +38,8 @@ func TestLakeHasItsOwnLatencyAndByteCount(t *testing.T) {
 		if actual := server.GetCounters(); actual.LakeBytes != lakeBytes || actual.BodyBytes != archiveBytes+lakeBytes {
 			t.Errorf("expected %d lake bytes of %d body bytes, actual %+v", lakeBytes, archiveBytes+lakeBytes, actual)
 		}
+		if actual := server.GetCounters(); actual.GzipRequests != 1 {
+			t.Errorf("GzipRequests: expected 1 of 2 requests, actual %+v", actual)
+		}
 	})
 }

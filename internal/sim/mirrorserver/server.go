@@ -178,7 +178,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
-	s.counters.requests.Add(1)
+	s.counters.addRequest(request.URL.Path)
 	reply := &response{ResponseWriter: writer, server: s, request: request, ctx: ctx}
 	reply.path, reply.isRedirected = strings.CutPrefix(strings.TrimPrefix(request.URL.Path, "/"), redirectPrefix)
 

@@ -72,3 +72,15 @@ func TestWriteErrorsEndForVerifyOnlyIfTheStoreHasNeverOpenedItsSegments(t *testi
 	require.False(t, earlyFault.hasPreventedInitialization(store), "segments opened during the fault")
 	require.False(t, fireFault().hasPreventedInitialization(store), "segments opened before the fault")
 }
+
+func TestFaultMustFireOnlyAfterEnoughRequestsThatItCanAffect(t *testing.T) {
+	countViolations := func(kind scenario.FaultKind, gzipRequestCount int64) int {
+		description := &scenario.Scenario{Mirrors: []scenario.Mirror{{Faults: map[scenario.FaultKind]float64{kind: 0.03}}}}
+		r := &run{Options: &Options{Scenario: description}, report: &Report{}}
+		r.checkMirrorFaults([]mirrorserver.Counters{{Requests: 775, GzipRequests: gzipRequestCount}})
+		return len(r.report.Violations)
+	}
+	require.Equal(t, 0, countViolations(scenario.FaultContentEncoding, 40))
+	require.Equal(t, 1, countViolations(scenario.FaultContentEncoding, 700))
+	require.Equal(t, 1, countViolations(scenario.FaultMissing, 40))
+}

@@ -18,6 +18,17 @@ import (
 // random counts as planned. The chance that it then never fires is 2e-9.
 const minExpectedFaults = 20
 
+// countEligibleRequests returns how many requests a fault of kind could have affected, or 0 if that is unknown.
+func countEligibleRequests(kind scenario.FaultKind, counters *mirrorserver.Counters) int64 {
+	switch kind {
+	case scenario.FaultResetLargeBucket:
+		return 0
+	case scenario.FaultContentEncoding, scenario.FaultGzipBomb, scenario.FaultEmptyGzip, scenario.FaultHugeRecord:
+		return counters.GzipRequests
+	}
+	return counters.Requests
+}
+
 // checkMirrorFaults lists the mirror faults that fired and reports the planned ones that did not.
 func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 	var noGoodCopyCount int64
@@ -32,7 +43,7 @@ func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 			fraction := description.Faults[kind]
 			switch {
 			case fraction == 0 || counters.Faults[kind] > 0:
-			case counters.Requests == 0 && !isUnusedByClone || fraction*float64(counters.Requests) >= minExpectedFaults && kind != scenario.FaultResetLargeBucket:
+			case counters.Requests == 0 && !isUnusedByClone || fraction*float64(countEligibleRequests(kind, &counters)) >= minExpectedFaults:
 				r.report.addViolation(checker.ViolationFaultNotFired, "%s of %s, with the fraction %v, affected none of %d requests", kind, name, fraction, counters.Requests)
 			default:
 				r.report.MirrorFaultsNotDrawn = append(r.report.MirrorFaultsNotDrawn, name+" "+string(kind))
