@@ -1,7 +1,7 @@
 # The final check of the promises
 
 An independent tester, a model that wrote none of the code, listed the promises of the brief and the manual. It then recorded clients' requests and replies while real processes, disks and zones failed, and checked the record against each promise.
-No wrong answer and no loss of data was found. Two [small faults](#findings) were found and fixed.
+No wrong answer and no loss of data was found. Three [small faults](#findings) were found and fixed.
 
 ## What the project's checker leaves out
 
@@ -73,6 +73,7 @@ Each drill then corrupts 47 of its own records, and checks them again. It change
 |---|---|
 | One of the campaign's runs failed, because `verify` got 503 from a store that had never served | [The harness was wrong](bugs/campaign-3-verify-needs-uninitialized-store.md#recurrence) |
 | In that run, a node without a clone source printed `cloning from  at 0 B/s` for 10 s, while it awaited that store's inventory | Status has `clone` only if there is a source |
+| `sim campaign --kinds contracts --seeds 589169163` failed with `fault_not_fired`, for `content_encoding` in 775 requests. That count included the lake's objects, which the fault cannot affect | The harness counts only the requests for gzip files, for the four faults that need one |
 
 Three earlier passes, on commits 75c13432, d7fd3d83 and 906aaa06, also raised alarms that were the new checker's own errors:
 
@@ -81,6 +82,8 @@ Three earlier passes, on commits 75c13432, d7fd3d83 and 906aaa06, also raised al
 - It did not expect Horizon's 410 for a descending cursor at ledger 2.
 - The release differs in two ways that the changelog lists: `is_authorized` of pool shares, and the statement of an account that was created after the range. Those are excluded from that comparison.
 - It missed one corrupted record, the state hash of a status at watermark 0, which it now checks.
+
+A later run, on commit bf92d7a1, found no wrong answer either. Its disk drill ended early, because the tester copied a directory before the process had stopped. It now waits for the stop.
 
 ## Not checked
 
