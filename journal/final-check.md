@@ -84,6 +84,7 @@ Three earlier passes, on commits 75c13432, d7fd3d83 and 906aaa06, also raised al
 - It missed one corrupted record, the state hash of a status at watermark 0, which it now checks.
 
 A later run, on commit bf92d7a1, found no wrong answer either. Its disk drill ended early, because the tester copied a directory before the process had stopped. It now waits for the stop.
+With that seed the drill then finished. Its one alarm was a correct page that held only ledger 2, after which the checker had not expected the reference's 410.
 
 ## Not checked
 
