@@ -130,6 +130,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [A second check of the security promises](security-check.md)
 - [The next node of the month, and guides that a test runs](next-node.md)
 - [The commands besides sync](other-commands.md)
+- [Every command and route against the release](final-timing.md)
 - [Account files](account-files.md)
 - [Atomic output](atomic-output.md)
 - [Shared plumbing](plumbing.md)
