@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/ledgerview"
@@ -44,6 +45,76 @@ func TestPausedStoresDelayASearchBriefly(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		searchForSeconds(1, reader.ErrNotFound)
 	})
+}
+
+// One holder is paused. The other refuses the first two attempts, and can answer long before the read's timeout.
+func TestPendingReadIsAnsweredByAHolderThatRestarts(t *testing.T) {
+	const restartDelay, maxDuration = 1500 * time.Millisecond, 2500 * time.Millisecond
+	ledger := segmentSize.Range(1).Last // held by stores 1 and 2
+	for name, read := range map[string]func(*testing.T, *reader.Reader){
+		"search": func(t *testing.T, r *reader.Reader) {
+			_, err := r.FindTransactionUpTo(t.Context(), absentHash, ledger)
+			assert.ErrorIs(t, err, reader.ErrNotFound)
+		},
+		"ledger": func(t *testing.T, r *reader.Reader) {
+			_, err := r.ReadLedger(t.Context(), ledger)
+			assert.NoError(t, err)
+		},
+	} {
+		runSubtest(t, name, func(t *testing.T) {
+			c, stores := startReplicatedCluster(t, newChain(t, 3))
+			stores[1].host.setPaused(true)
+			stores[2].stop()
+			startTime, durations := time.Now(), make(chan time.Duration, 1)
+			go func() {
+				read(t, stores[0].reader)
+				durations <- time.Since(startTime)
+			}()
+			time.Sleep(restartDelay)
+			options := stores[2].options
+			options.Address = stores[2].Address
+			c.startStore(options)
+			duration := <-durations
+			require.GreaterOrEqual(t, duration, restartDelay)
+			require.Less(t, duration, maxDuration)
+		})
+	}
+}
+
+// The store that is asked holds the segment, which the leader marks as stitched during the second attempt. The other holder is paused.
+func TestPendingReadIsAnsweredLocallyAfterALateMark(t *testing.T) {
+	const markDelay, maxDuration = 1500 * time.Millisecond, 2500 * time.Millisecond
+	ledgers := segmentSize.Range(0)
+	for name, read := range map[string]func(*testing.T, *reader.Reader){
+		"search": func(t *testing.T, r *reader.Reader) {
+			_, err := r.FindTransactionUpTo(t.Context(), absentHash, ledgers.Last)
+			assert.ErrorIs(t, err, reader.ErrNotFound)
+		},
+		"ledger": func(t *testing.T, r *reader.Reader) {
+			_, err := r.ReadLedger(t.Context(), ledgers.Last)
+			assert.NoError(t, err)
+		},
+	} {
+		runSubtest(t, name, func(t *testing.T) {
+			source, c := newChain(t, 1), newCluster(t)
+			c.withholdsMarks.Store(true)
+			stores := c.startStores(2)
+			stores[0].uploadRanges(source, ledgers)
+			stores[1].host.setPaused(true)
+			c.commitWatermark(newWatermark(source, ledgers.Last))
+			stores[0].waitForRecord()
+			startTime, durations := time.Now(), make(chan time.Duration, 1)
+			go func() {
+				read(t, stores[0].reader)
+				durations <- time.Since(startTime)
+			}()
+			time.Sleep(markDelay)
+			stores[0].stitch(source, ledgers)
+			duration := <-durations
+			require.GreaterOrEqual(t, duration, markDelay)
+			require.Less(t, duration, maxDuration)
+		})
+	}
 }
 
 func TestReadsAvoidASlowStoreUntilItRecovers(t *testing.T) {

@@ -149,6 +149,8 @@ type peerCalls[Reply any] struct {
 	timer    *time.Timer // fires at deadline, and each silenceCheckInterval before
 	arrivals chan arrival[Reply]
 	pending  []*peer
+	// repeatTime is when the stores that have replied are due to be asked again.
+	repeatTime time.Time
 	// isExpired is true once deadline has passed, or only silent peers remain. Each pending call then fails.
 	isExpired bool
 }
@@ -163,13 +165,13 @@ type arrival[Reply any] struct {
 	err       error
 }
 
-// prepareCalls allows one call to each of peerCount peers. The caller must call finish.
+// prepareCalls allows one pending call to each of peerCount peers. The caller must call finish.
 func (o operation[Request, Reply]) prepareCalls(r *Reader, local *localStore, deadline time.Time, peerCount int, request *Request,
 ) *peerCalls[Reply] {
 	calls := &peerCalls[Reply]{
 		reader: r, local: local, envelope: o.newEnvelope(r, local, request),
 		deadline: deadline, timer: time.NewTimer(min(time.Until(deadline), silenceCheckInterval)),
-		arrivals: make(chan arrival[Reply], peerCount), latency: &r.smallCallLatency,
+		arrivals: make(chan arrival[Reply], peerCount), latency: &r.smallCallLatency, repeatTime: time.Now().Add(firstAttemptTimeout),
 	}
 	r.hasCalledPeers.Store(true)
 	if !isPipelined(request) {
@@ -236,7 +238,13 @@ func (c *peerCalls[Reply]) start(targets []*peer) {
 	}
 }
 
-// receive returns the outcome of one pending call. It returns false if hedgeTimeout, which may be nil, fires first or ctx ends.
+// repeatCalls calls each of peers that has no pending call. Since its reply, it may have restarted or marked a segment as stitched.
+func (c *peerCalls[Reply]) repeatCalls(peers []*peer) {
+	c.start(slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return slices.Contains(c.pending, p) }))
+}
+
+// receive returns the outcome of one pending call. It returns false if hedgeTimeout fires first or ctx ends.
+// If hedgeTimeout is nil, it also returns false once in each firstAttemptTimeout before the deadline; see repeatCalls.
 func (c *peerCalls[Reply]) receive(ctx context.Context, hedgeTimeout <-chan time.Time) (_ outcome[Reply], isReceived bool) {
 	for !c.isExpired {
 		select {
@@ -251,6 +259,10 @@ func (c *peerCalls[Reply]) receive(ctx context.Context, hedgeTimeout <-chan time
 			isAnswerExpected := hedgeTimeout != nil || slices.ContainsFunc(c.pending, func(p *peer) bool { return !p.pipeline.IsSilent() })
 			c.isExpired = !isAnswerExpected || !time.Now().Before(c.deadline)
 			c.timer.Reset(min(time.Until(c.deadline), silenceCheckInterval))
+			if isRepeatDue := hedgeTimeout == nil && !c.isExpired && !time.Now().Before(c.repeatTime); isRepeatDue {
+				c.repeatTime = time.Now().Add(firstAttemptTimeout)
+				return outcome[Reply]{}, false
+			}
 		case <-hedgeTimeout:
 			return outcome[Reply]{}, false
 		case <-ctx.Done():

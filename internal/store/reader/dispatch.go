@@ -15,7 +15,8 @@ import (
 const (
 	// readTimeout bounds a read or a search, with its retries.
 	readTimeout = 4 * protocol.FailureTimeout
-	// firstAttemptTimeout is when the peers that failed are asked again although another is still silent.
+	// firstAttemptTimeout is when the stores that missed or failed are asked again although another is still silent.
+	// A later attempt keeps its call to the silent peer, and asks the others again at this interval.
 	firstAttemptTimeout = readTimeout / 5
 	// markTimeout is how long a read waits for a holder to learn that its segment is stitched.
 	// The watermark needs only a majority of the stores, so a client can hear of it first.
@@ -84,14 +85,15 @@ func selectCause(previous, next error) error {
 // route executes the operation on one store that holds the ledger sequence.
 func (o operation[Request, Reply]) route(ctx context.Context, r *Reader, sequence chain.Sequence, request *Request) (reply *Reply, err error) {
 	err = r.runAttempts(ctx, func(local *localStore, deadline time.Time) (err error) {
-		if reply, err = o.execute(execution{ctx: ctx, reader: r, localStore: local}, request); err == nil {
+		readLocal := func() (*Reply, error) { return o.execute(execution{ctx: ctx, reader: r, localStore: local}, request) }
+		if reply, err = readLocal(); err == nil {
 			return nil
 		}
 		peers := *r.peers.Load()
 		calls := o.prepareCalls(r, local, deadline, len(peers), request)
 		defer calls.finish()
 		cause := err
-		if reply, err = calls.hedge(ctx, planStages(peers, sequence)); reply != nil {
+		if reply, err = calls.hedge(ctx, planStages(peers, sequence), readLocal); reply != nil {
 			return nil
 		}
 		if err != nil {
@@ -135,8 +137,8 @@ func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
 }
 
 // hedge starts the next stage whenever the earlier ones have failed or taken
-// the hedge delay, and returns the first reply, or nil.
-func (c *peerCalls[Reply]) hedge(ctx context.Context, stages [][]*peer) (_ *Reply, cause error) {
+// the hedge delay, and returns the first reply, or nil. While a peer is silent, it repeats readLocal and the calls that have failed.
+func (c *peerCalls[Reply]) hedge(ctx context.Context, stages [][]*peer, readLocal func() (*Reply, error)) (_ *Reply, cause error) {
 	for startedCount := 0; len(c.pending) > 0 || startedCount < len(stages); {
 		var hedgeTimeout <-chan time.Time
 		if len(c.pending) == 0 {
@@ -154,9 +156,14 @@ func (c *peerCalls[Reply]) hedge(ctx context.Context, stages [][]*peer) (_ *Repl
 			return result.reply, nil
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case !isReceived:
+		case !isReceived && startedCount < len(stages):
 			c.start(stages[startedCount])
 			startedCount++
+		case !isReceived:
+			if reply, err := readLocal(); err == nil {
+				return reply, nil
+			}
+			c.repeatCalls(slices.Concat(stages...))
 		default:
 			if cause = selectCause(cause, result.err); c.isExpired {
 				return nil, cause
@@ -185,7 +192,7 @@ func (o operation[Request, Reply]) search(ctx context.Context, r *Reader, requir
 	})
 }
 
-// searchAttempt asks each store at most once.
+// searchAttempt asks each store once, and again after each firstAttemptTimeout in which a peer stays silent.
 type searchAttempt[Request, Reply any] struct {
 	operation[Request, Reply]
 	request  *Request
@@ -239,11 +246,24 @@ func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, loca
 		result, isReceived := calls.receive(ctx, hedgeTimeout)
 		if needsStage = !isReceived || result.err != nil; isReceived {
 			s.addOutcome(result)
-		} else {
-			slowPeers = slices.Clone(calls.pending)
+			continue
+		}
+		slowPeers = slices.Clone(calls.pending)
+		if hedgeTimeout == nil {
+			s.repeatSearch(ctx, calls, peers)
 		}
 	}
 	return s.finish(ctx, r, local, slices.DeleteFunc(slowPeers, func(p *peer) bool { return !slices.Contains(calls.pending, p) }))
+}
+
+// repeatSearch asks this store and the peers without a pending call again, unless ctx has ended.
+func (s *searchAttempt[Request, Reply]) repeatSearch(ctx context.Context, calls *peerCalls[Reply], peers []*peer) {
+	if ctx.Err() != nil {
+		return
+	}
+	if s.addOutcome(s.callLocal(ctx, calls.reader, calls.local, s.request)); s.gap != 0 {
+		calls.repeatCalls(peers)
+	}
 }
 
 // finish returns the result of run. The search has overtaken silentPeers if it is complete.

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -250,7 +251,7 @@ func (o shardOperation[Request, Reply]) callShards(ctx context.Context, r *Reade
 		for len(calls.pending) > 0 {
 			result, isReceived := calls.receive(ctx, nil)
 			if !isReceived {
-				result.err = ctx.Err()
+				result.err = cmp.Or(ctx.Err(), context.DeadlineExceeded)
 			}
 			if !yield(result) {
 				return
