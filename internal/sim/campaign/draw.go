@@ -132,7 +132,7 @@ func (d *drawer) drawHalt() {
 	if file.Category == scenario.CategoryLedger && d.Trust != scenario.TrustCheckpoints {
 		file.At, d.maxProgress = d.drawFloat(0.05, 0.3), 0.2 // nothing below the file is anchored
 	}
-	if d.Live != nil || d.Trust == scenario.TrustNetwork { // The network would supply the ledgers that it retains.
+	if d.HasNetwork() { // The network would supply the ledgers that it retains.
 		file.At = min(file.At, math.Floor(100*(1-float64(network.DefaultRetentionLedgers+1)/float64(d.Chain.Ledgers)))/100)
 	}
 	d.NoGoodCopy, d.Expected.Outcome = []scenario.NoGoodCopy{file}, scenario.OutcomeHalted

@@ -66,7 +66,7 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 		return err
 	}
 	var liveDirectory string
-	if description.Live != nil || description.Trust == scenario.TrustNetwork || !description.Chain.Ledgers.IsCheckpoint() {
+	if description.HasNetwork() {
 		liveDirectory = filepath.Join(options.WorkDirectory, "live")
 		networkOptions := network.Options{Directory: directory, PublishDirectory: liveDirectory}
 		if err := e.addLiveLake(&networkOptions, description.GetLakeBatchSize()); err != nil {

@@ -31,6 +31,11 @@ type Scenario struct {
 // GetRunSeed returns the seed of the mirrors' faults and of the queries.
 func (s *Scenario) GetRunSeed() int64 { return s.Chain.Seed + s.Seed }
 
+// HasNetwork reports whether a run has a network: as the source of trust, or of ledgers that the archive lacks.
+func (s *Scenario) HasNetwork() bool {
+	return s.Live != nil || s.Trust == TrustNetwork || !s.Chain.Ledgers.IsCheckpoint()
+}
+
 // HasSourceFaults reports whether a mirror, a lake or the clone's source is anything but fast and correct.
 func (s *Scenario) HasSourceFaults() bool {
 	hasCloneFaults := s.Clone != nil && s.Clone.HasFaults()
