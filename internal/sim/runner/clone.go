@@ -49,6 +49,8 @@ type cloneSource struct {
 	cutCount      atomic.Int32 // of the partitions that are active
 	throttleCount atomic.Int32 // of the active faults with scenario.ActionThrottle
 	repairs       sync.WaitGroup
+	// hasSentDigests is true once a source node has answered a request for running digests.
+	hasSentDigests atomic.Bool
 }
 
 // startCloneSource syncs the source of a scenario that has one. The caller must call stop on a result other than nil.
@@ -184,6 +186,9 @@ func (s *cloneSource) newStoreProxy(address string) http.Handler {
 	proxy.ModifyResponse = func(response *http.Response) error {
 		if response.StatusCode == http.StatusOK {
 			s.delaySegment(response.Request)
+			if response.Request.URL.Path == clonesource.DigestsPath {
+				s.hasSentDigests.Store(true)
+			}
 		}
 		return nil
 	}
@@ -268,6 +273,25 @@ func (s *cloneSource) startFault(action string) (stop func()) {
 	}
 }
 
+// hasLostDigests reports whether the damage has kept a source node from listing its running digests. Its leader has
+// those of the complete aligned ranges, but those of an incomplete last range are only in the segments.
+func (s *cloneSource) hasLostDigests() bool {
+	isIncompleteRangeDamaged := slices.ContainsFunc(s.Faults, func(fault scenario.SourceFault) bool {
+		return fault.Action == scenario.ActionDamage && s.getDamagedRange(fault).Last > s.status.Watermark
+	})
+	return s.From == scenario.CloneFromNode && isIncompleteRangeDamaged && !s.hasSentDigests.Load()
+}
+
+// checkClonedCount requires cloned ledgers if the content digest can prove them, and none otherwise.
+func (s *cloneSource) checkClonedCount(report *Report) {
+	switch hasLostDigests := s.hasLostDigests(); {
+	case hasLostDigests && report.LedgersCloned > 0:
+		report.addViolation(checker.ViolationWrongDigest, "%d ledgers were cloned, expected 0: the source sent no digests", report.LedgersCloned)
+	case !hasLostDigests && report.LedgersCloned == 0:
+		report.addViolation(checker.ViolationWrongOutcome, "no ledger was cloned")
+	}
+}
+
 // checkClone checks that the faults fired, that the content digest proved all cloned meta, and that damaged segments were replayed.
 func (s *cloneSource) checkClone(report *Report, status *protocol.Status) {
 	if s == nil || status == nil {
@@ -289,9 +313,8 @@ func (s *cloneSource) checkClone(report *Report, status *protocol.Status) {
 			report.addViolation(checker.ViolationWrongBlame, "ledgers %s are recorded as cloned, but the source's copy of some was damaged", run.Range)
 		}
 	}
-	if report.LedgersCloned = clonedCount; clonedCount == 0 {
-		report.addViolation(checker.ViolationWrongOutcome, "no ledger was cloned")
-	}
+	report.LedgersCloned = clonedCount
+	s.checkClonedCount(report)
 	for index, fault := range s.Faults {
 		if s.isFired[index] {
 			report.FaultsFired = append(report.FaultsFired, FiredFault{
