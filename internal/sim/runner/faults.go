@@ -76,8 +76,25 @@ type injector struct {
 	// outages holds the voters that may not yet vote again after a fault. voterCount is that of the last fault.
 	outages    map[*Process]voterOutage
 	voterCount int
-	// lastEventAt is when a fault last fired or ended.
-	lastEventAt time.Time
+	// lastEventAt is when a fault last fired or ended, and lastCopyAt when disks were last copied.
+	lastEventAt, lastCopyAt time.Time
+}
+
+// getLastDisturbanceTime returns the later of lastEventAt and lastCopyAt.
+func (i *injector) getLastDisturbanceTime() time.Time {
+	if i.lastCopyAt.After(i.lastEventAt) {
+		return i.lastCopyAt
+	}
+	return i.lastEventAt
+}
+
+// isOutdated reports whether a status that was requested at invokedAt must not fire a fault. A copy of disks takes time but
+// changes no process. So it does not outdate a status that is applied again, whose age listUncommittedSegments allows for.
+func (i *injector) isOutdated(invokedAt time.Time) bool {
+	if i.arrivals != nil {
+		return invokedAt.Before(i.lastEventAt)
+	}
+	return invokedAt.Before(i.getLastDisturbanceTime())
 }
 
 func planFaults(faults []scenario.ProcessFault) []*plannedFault {
@@ -101,7 +118,7 @@ func planFaults(faults []scenario.ProcessFault) []*plannedFault {
 // points between two statuses, the later faults wait for a fresh status, which
 // shows the present leader and busy workers.
 func (i *injector) applyStatus(ctx context.Context, observation cluster.Observation) error {
-	if observation.Invoked.Before(i.lastEventAt) || observation.State == protocol.StateStarting {
+	if i.isOutdated(observation.Invoked) || observation.State == protocol.StateStarting {
 		return nil
 	}
 	i.endOutages(observation.Status, observation.Invoked)
@@ -123,7 +140,7 @@ func (i *injector) applyStatus(ctx context.Context, observation cluster.Observat
 				if err := i.copyDisks(fault); err != nil {
 					return fmt.Errorf("copy the disks of role %s: %w", fault.Role, err)
 				}
-				i.lastEventAt = time.Now()
+				i.lastCopyAt = time.Now()
 			}
 		case fault.previous != nil: // fireTimedFaults fires it.
 		case i.isDue(fault) && (firedProgress < 0 || firedProgress == fault.AtProgress):
@@ -379,11 +396,11 @@ func (i *injector) isExpectedToServe(process *Process) bool {
 
 // isQuietSince reports whether no fault has fired or ended since moment, and none will fire or end by itself.
 func (i *injector) isQuietSince(moment time.Time) bool {
-	return i.lastEventAt.Before(moment) && !slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
+	return i.getLastDisturbanceTime().Before(moment) && !slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
 		// A scheduled fault whose target never returns does not prolong the run.
 		isPending := fault.isScheduled() && moment.Sub(fault.previous.completedAt) <= time.Duration(*fault.AfterMilliseconds)*time.Millisecond
 		isZoneWaiting := fault.Role == scenario.RoleZone && fault.targets == nil && fault.previous == nil && i.isDue(fault) &&
-			moment.Sub(i.lastEventAt) <= 2*zoneRecoveryTimeout
+			moment.Sub(i.getLastDisturbanceTime()) <= 2*zoneRecoveryTimeout
 		return isPending || isZoneWaiting || fault.isTemporarilyActive()
 	})
 }

@@ -28,3 +28,22 @@ func TestOnlyALostLeaseCountsAsReassigned(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOfDisksOutdatesOnlyANewStatus(t *testing.T) {
+	invokedAt := time.Unix(100, 0)
+	before, after := invokedAt.Add(-time.Second), invokedAt.Add(time.Second)
+	for name, test := range map[string]struct {
+		injector injector
+		expected bool
+	}{
+		"new status":                   {injector{lastEventAt: before, lastCopyAt: before}, false},
+		"new status before a copy":     {injector{lastEventAt: before, lastCopyAt: after}, true},
+		"new status before a fault":    {injector{lastEventAt: after, lastCopyAt: before}, true},
+		"reapplied status after copy":  {injector{lastEventAt: before, lastCopyAt: after, arrivals: &segmentArrivals{}}, false},
+		"reapplied status after fault": {injector{lastEventAt: after, lastCopyAt: before, arrivals: &segmentArrivals{}}, true},
+	} {
+		if actual := test.injector.isOutdated(invokedAt); actual != test.expected {
+			t.Errorf("%s: isOutdated: expected %t, actual %t", name, test.expected, actual)
+		}
+	}
+}

@@ -58,7 +58,7 @@ func (i *injector) isReadyForZoneFault(zone string, status *protocol.Status) boo
 	if slices.ContainsFunc(i.faults, (*plannedFault).isTemporarilyActive) {
 		return false
 	}
-	if i.lastEventAt.IsZero() || time.Since(i.lastEventAt) > zoneRecoveryTimeout {
+	if last := i.getLastDisturbanceTime(); last.IsZero() || time.Since(last) > zoneRecoveryTimeout {
 		return true
 	}
 	return slices.ContainsFunc(status.Zones, func(listed protocol.ZoneStatus) bool { return listed.Name == zone && listed.SurvivesLoss })
