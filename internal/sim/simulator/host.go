@@ -62,6 +62,8 @@ type incarnation struct {
 	returned  chan struct{}
 	// hangups receives the SIGHUP of a store.
 	hangups chan os.Signal
+	// credentials is the host's as of the start.
+	credentials *transport.Credentials
 }
 
 func (h *host) Start() {
@@ -73,7 +75,7 @@ func (h *host) Start() {
 	i := &incarnation{
 		host: h, sockets: h.node.network.StartProcess(h.name), files: h.disk.NewView(),
 		registry: prometheus.NewRegistry(), returned: make(chan struct{}), hangups: make(chan os.Signal, 1),
-		emulation: &runner.Emulation{EmulationSettings: h.node.spec.Emulation, Directory: h.process.Directory},
+		emulation: &runner.Emulation{EmulationSettings: h.node.spec.Emulation, Directory: h.process.Directory}, credentials: h.credentials,
 	}
 	i.files.SetFault(i.applyDiskFaults)
 	var ctx context.Context

@@ -57,8 +57,7 @@ type rotation struct {
 	excluded          *host
 	allowsUnavailable bool
 
-	// Only one goroutine of a replayable process runs at a time.
-	successCount, unavailableCount int
+	successCount, unavailableCount atomic.Int64
 }
 
 // recordedLog keeps the log, and passes it to the standard error.
@@ -134,7 +133,12 @@ func (r *rotation) replaceAccessFiles(tokens, certificate, key string) {
 	exitOnError(os.WriteFile(directory+"/key", []byte(key), 0o600))
 	exitOnError(os.Symlink(directory, accessLink+".new"))
 	exitOnError(os.Rename(accessLink+".new", accessLink))
-	r.query = config.Query{TokenFile: accessLink + "/tokens", TLSCertificateFile: accessLink + "/certificate", TLSKeyFile: accessLink + "/key"}
+	// The clients read r.query from startNode on.
+	if r.node == nil {
+		r.query = config.Query{
+			TokenFile: accessLink + "/tokens", TLSCertificateFile: accessLink + "/certificate", TLSKeyFile: accessLink + "/key",
+		}
+	}
 }
 
 // editSecret changes what each process reads at its next start.
@@ -231,9 +235,9 @@ func (r *rotation) sendLoad(index, lastLedger int) {
 		case err != nil:
 			exitChild(err)
 		case response.StatusCode == http.StatusOK:
-			r.successCount++
+			r.successCount.Add(1)
 		case response.StatusCode == http.StatusServiceUnavailable && r.allowsUnavailable:
-			r.unavailableCount++
+			r.unavailableCount.Add(1)
 		default:
 			exitChild(fmt.Errorf("%s of %s: expected status 200, actual %d, %s", path, store.name, response.StatusCode, body))
 		}
@@ -252,8 +256,8 @@ func (r *rotation) changeLoad(change func()) {
 
 // waitForRequests returns once the present state has been under load.
 func (r *rotation) waitForRequests() {
-	minCount := r.successCount + 40
-	r.waitUntil("more answers", func() bool { return r.successCount >= minCount })
+	minCount := r.successCount.Load() + 40
+	r.waitUntil("more answers", func() bool { return r.successCount.Load() >= minCount })
 }
 
 // waitForStoreLines waits until each store has logged text count times.

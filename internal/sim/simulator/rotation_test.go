@@ -70,7 +70,7 @@ func TestRotationChild(t *testing.T) {
 	Run(t, options, log, func(ctx context.Context, options runner.Options) {
 		r := newRotation(ctx, options.Backend.(*backend), log)
 		rotationCases[run.Name](r)
-		fmt.Printf("%d requests were answered, and %d had status 503 after a kill", r.successCount, r.unavailableCount)
+		fmt.Printf("%d requests were answered, and %d had status 503 after a kill", r.successCount.Load(), r.unavailableCount.Load())
 		os.Exit(0)
 	})
 }
