@@ -27,6 +27,7 @@ type group struct {
 	tickTime   time.Time
 	// campaignTime, unless it is zero, is when this voter stands for election without waiting for its timeout.
 	campaignTime time.Time
+	preVotes     preVoteFilter
 	leadership   leadership
 }
 
@@ -152,7 +153,9 @@ func (m *machine) receiveRaft(p *peer, received *message) {
 	if raft.IsResponseMsg(decoded.GetType()) {
 		p.replyTime = m.now
 	}
-	_ = g.Step(decoded) // fails for a reply from a removed node
+	if g.preVotes.acceptsMessage(decoded) {
+		_ = g.Step(decoded) // fails for a reply from a removed node
+	}
 	// Raft answers the reads of a removed node too, which gets no entries.
 	if g.BasicStatus().Lead == decoded.GetFrom() && decoded.GetType() != pb.MsgReadIndexResp {
 		g.leaderID = decoded.GetFrom()
@@ -208,6 +211,7 @@ func (m *machine) drainReady(cause outputCause) {
 
 func (m *machine) routeRaft(produced *pb.Message, cause outputCause) {
 	g := m.group
+	g.preVotes.recordSent(produced, g.BasicStatus())
 	switch produced.GetType() {
 	case pb.MsgAppResp:
 		// An entry commits only when it is on the disks of a quorum.
