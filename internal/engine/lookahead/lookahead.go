@@ -3,14 +3,15 @@
 package lookahead
 
 import (
+	"errors"
 	"slices"
 
 	"ledgersync/internal/stellar/chain"
 )
 
 // FetchFunc fetches the entries that consecutive ledgers are predicted to read. It runs on its own goroutine.
-// It returns no error, because the read of an entry that is still missing repeats the request.
-type FetchFunc func(ledgers []chain.Ledger)
+// Its error fails no ledger, because the read of an entry that is still missing repeats the request.
+type FetchFunc func(ledgers []chain.Ledger) error
 
 // Window holds the ledgers that are announced and not closed. It belongs to one goroutine.
 type Window struct {
@@ -23,7 +24,8 @@ type Window struct {
 // round is the fetch for the ledgers from first to the next round's.
 type round struct {
 	first chain.Sequence
-	done  chan struct{}
+	// result receives the error of the fetch, or nil.
+	result chan error
 }
 
 // Announce adds the ledgers of input that continue the window, which starts after lastClosed.
@@ -56,21 +58,31 @@ func (w *Window) Wait(lastClosed chain.Sequence, inputs [][]chain.Ledger, newFet
 	if len(w.announced)-w.requestedCount >= max(w.requestedCount-count, 1) {
 		w.startRound(len(w.announced), newFetch())
 	}
-	for ; len(w.rounds) > 0 && w.rounds[0].first <= lastClosed+chain.Sequence(count); w.rounds = w.rounds[1:] {
-		<-w.rounds[0].done
+	// The ledgers of a failed round must not read their entries one request at a time. The end of a lease cancels
+	// the rounds for the ledgers after it, which the same session may close under the next lease.
+	last := lastClosed + chain.Sequence(count)
+	if w.waitForRounds(last) != nil {
+		w.ForgetRounds()
+		w.startRound(count, newFetch())
+		_ = w.waitForRounds(last) // The first read of a missing entry reports the failure.
 	}
 	w.announced = slices.Delete(w.announced, 0, count)
 	w.requestedCount -= count
 }
 
+// waitForRounds removes the rounds that start at or before last once they have ended, and returns their errors.
+func (w *Window) waitForRounds(last chain.Sequence) (err error) {
+	for ; len(w.rounds) > 0 && w.rounds[0].first <= last; w.rounds = w.rounds[1:] {
+		err = errors.Join(err, <-w.rounds[0].result)
+	}
+	return err
+}
+
 // startRound starts fetch for the announced ledgers before index end that have no round.
 func (w *Window) startRound(end int, fetch FetchFunc) {
 	ledgers := slices.Clone(w.announced[w.requestedCount:end])
-	started := round{first: ledgers[0].Sequence, done: make(chan struct{})}
+	started := round{first: ledgers[0].Sequence, result: make(chan error, 1)}
 	w.rounds = append(w.rounds, started)
 	w.requestedCount = end
-	go func() {
-		defer close(started.done)
-		fetch(ledgers)
-	}()
+	go func() { started.result <- fetch(ledgers) }()
 }

@@ -114,7 +114,7 @@ func newReadSet(shallow *state) readSet {
 }
 
 // fetchLedgers is a lookahead.FetchFunc.
-func (r readSet) fetchLedgers(ledgers []chain.Ledger) {
+func (r readSet) fetchLedgers(ledgers []chain.Ledger) error {
 	var parsed ledgermeta.Ledger
 	for index := range ledgers {
 		meta, err := ledgermeta.Unpack(ledgers[index].Meta)
@@ -122,7 +122,7 @@ func (r readSet) fetchLedgers(ledgers []chain.Ledger) {
 			r.addLedger(&parsed, ledgers[index].Sequence)
 		}
 	}
-	_ = r.fetch()
+	return r.fetch()
 }
 
 func (r readSet) addLedger(parsed *ledgermeta.Ledger, ledger chain.Sequence) {

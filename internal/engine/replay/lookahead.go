@@ -34,7 +34,7 @@ func (s *session) fetchEntries(inputs [][]chain.Ledger) error {
 func (s *session) newFetch() lookahead.FetchFunc {
 	prefetch := s.closer.list.NewPrefetch(false)
 	prefetch.ExcludeLocalKeys(s.closer.list)
-	return func(ledgers []chain.Ledger) {
+	return func(ledgers []chain.Ledger) error {
 		reads := &state.ReadSet{Sink: prefetch}
 		var tx envelope.Transaction
 		for index := range ledgers {
@@ -43,9 +43,10 @@ func (s *session) newFetch() lookahead.FetchFunc {
 				apply.PredictReads(reads, &tx)
 			}
 		}
-		if prefetch.Fetch(reads.AddDependencies) == nil {
-			_ = prefetch.Fetch(nil)
+		if err := prefetch.Fetch(reads.AddDependencies); err != nil {
+			return err
 		}
+		return prefetch.Fetch(nil)
 	}
 }
 
