@@ -33,6 +33,8 @@ type run struct {
 
 	referenceCount atomic.Int64
 	liveCount      int // segments that Index.segments maps to this run; guarded by Index.mutex
+	// isMerging is true while the run is an input of a merge; guarded by Index.mutex.
+	isMerging bool
 	// failingSince is when reads began to fail without showing damage, or zero; guarded by Index.mutex.
 	failingSince time.Time
 	// hasFailed is true if parity cannot restore a part, or the failure has outlasted unreadableTimeout; guarded by Index.mutex.

@@ -73,10 +73,10 @@ type Index struct {
 	unstitched     map[SegmentID]bool // see SetStitched
 	coverage       coverageTable
 	runs           []*run
-	snapshot       *Snapshot // nil after a change
-	mergingTiers   map[int]bool
+	snapshot       *Snapshot          // nil after a change
+	mergeCounts    map[int]int        // by tier, with the merges that wait for a retry
 	mergeRetries   map[int]retryState // by tier, since its last successful merge
-	flushError     error              // of the latest merge of memory runs
+	flushError     error              // of the latest failed merge of memory runs, until one succeeds with no other running
 	nextFileNumber uint64
 	isReloading    bool
 	reloadRetry    retryState
@@ -89,7 +89,8 @@ func Open(options Options, segments []SegmentID) (*Index, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	x := &Index{options: options, segments: make(map[SegmentID]*run, len(segments)), mergingTiers: map[int]bool{}, mergeRetries: map[int]retryState{}}
+	x := &Index{options: options, segments: make(map[SegmentID]*run, len(segments))}
+	x.mergeCounts, x.mergeRetries = map[int]int{}, map[int]retryState{}
 	x.changed, x.unstitched = sync.NewCond(&x.mutex), map[SegmentID]bool{}
 	x.ctx, x.cancel = context.WithCancel(context.Background())
 	for _, id := range segments {

@@ -114,7 +114,7 @@ func openTestIndex(t failer, fileSystem vfs.FS, segments []SegmentID) *testIndex
 func (x *Index) waitUntilIdle() {
 	for {
 		x.mutex.Lock()
-		isBusy := x.isReloading || slices.Contains(slices.Collect(maps.Values(x.mergingTiers)), true)
+		isBusy := x.isReloading || slices.ContainsFunc(slices.Collect(maps.Values(x.mergeCounts)), func(count int) bool { return count > 0 })
 		x.mutex.Unlock()
 		if !isBusy {
 			return

@@ -12,6 +12,8 @@ const (
 	// Runs in memory are merged into a file when they reach either threshold.
 	flushRunCount  = 32
 	flushSizeBytes = 32 << 20
+	// maxFlushCount bounds those merges that run at once. Add waits for them, and one keeps up with about 20 cores that clone.
+	maxFlushCount = 4
 
 	// Files are merged when mergeFanIn of them are in one tier. Tier 0 ends at
 	// 1 MiB, and each further tier is mergeFanIn times as large.
@@ -70,19 +72,31 @@ func selectMergeInputs(runs []*run) map[int]mergeInputs {
 	return tiers
 }
 
-// startMerges starts a merge in each full tier that has none running, so a
+// getMergeLimit returns how many merges of tier may run at once. After a failed flush, only one retries.
+func (x *Index) getMergeLimit(tier int) int {
+	if tier == memoryTier && x.flushError == nil {
+		return maxFlushCount
+	}
+	return 1
+}
+
+// startMerges starts a merge in each full tier that is below its limit, so a
 // large merge never delays a small one.
 func (x *Index) startMerges() {
 	if x.ctx.Err() != nil {
 		return
 	}
 	var requiredBytes int64
-	for tier, inputs := range selectMergeInputs(x.runs) {
-		if requiredBytes += inputs.computeOutputBytes(); inputs.isFull && !x.mergingTiers[tier] {
+	for _, inputs := range selectMergeInputs(x.runs) {
+		requiredBytes += inputs.computeOutputBytes()
+	}
+	x.requiredBytes.Store(requiredBytes)
+	idleRuns := slices.DeleteFunc(slices.Clone(x.runs), func(current *run) bool { return current.isMerging })
+	for tier, inputs := range selectMergeInputs(idleRuns) {
+		if inputs.isFull && x.mergeCounts[tier] < x.getMergeLimit(tier) {
 			x.startMerge(tier, inputs)
 		}
 	}
-	x.requiredBytes.Store(requiredBytes)
 }
 
 // merge is the rewrite of several runs as one file.
@@ -103,6 +117,7 @@ func (x *Index) startMerge(tier int, inputs mergeInputs) {
 	job := newMerge(inputs.runs)
 	for _, input := range job.inputs {
 		input.referenceCount.Add(1)
+		input.isMerging = true
 		job.hasRemoved = append(job.hasRemoved, input.liveCount < len(input.segments))
 		for _, id := range input.segments {
 			if x.segments[id] == input {
@@ -112,7 +127,7 @@ func (x *Index) startMerge(tier int, inputs mergeInputs) {
 	}
 	number := x.nextFileNumber
 	x.nextFileNumber++
-	x.mergingTiers[tier] = true
+	x.mergeCounts[tier]++
 	x.background.Go(func() {
 		err := x.runMerge(tier, job, number, inputs.computeOutputBytes())
 		for _, input := range job.inputs {
@@ -123,7 +138,10 @@ func (x *Index) startMerge(tier int, inputs mergeInputs) {
 		}
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
-		x.mergingTiers[tier] = false
+		x.mergeCounts[tier]--
+		for _, input := range job.inputs {
+			input.isMerging = false
+		}
 		x.startMerges()
 		x.changed.Broadcast()
 	})
@@ -149,9 +167,11 @@ func (x *Index) runMerge(tier int, job *merge, fileNumber uint64, outputBytes in
 func (x *Index) commitMerge(tier int, job *merge, output *run) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	delete(x.mergeRetries, tier)
-	if tier == memoryTier {
-		x.flushError = nil
+	if x.mergeCounts[tier] == 1 { // Another flush may be waiting for its retry, and Add must then fail instead of blocking.
+		delete(x.mergeRetries, tier)
+		if tier == memoryTier {
+			x.flushError = nil
+		}
 	}
 	for _, id := range job.segments {
 		// A segment may have been removed, or removed and added, since the start.
