@@ -250,3 +250,40 @@ After a `Retry-After`, the process that received it requests no more segments fr
 The repair of a lost segment uses the node's own digests in place of `--content-digest`.
 
 Without a valid `backup.json`, a directory gets its new manifest only once the run has reached the end of the last segment. In S3 the run first writes one that names the adjacent segments from ledger 1.
+
+## Format 3, and the flush of the index
+
+On 32 quiet cores a clone of `public.json` took 13.1 s and 305 core-seconds, against 9.3 s and 242 for ad0d03ff, and used 23 cores. `verify --backup` took 8.0 s and 218.
+The figures below are from 12 cores of a shared machine with a load average of 20 to 60: that scenario with another seed, 16M transactions, one store on each side, in memory.
+
+There the clone keeps 11 cores busy, so the idle cores did not reproduce. But its store merged about 500 MB of index runs into files, one flush at a time, at about 36 MB/s. That is 14 s,
+where 32 cores could deliver the runs in a projected 9.5. Each flush then takes more runs than the last, until those in memory reach 256 MiB and every upload waits for a flush of several seconds.
+
+Up to four flushes now run at once, on disjoint runs. To emulate 32 cores, each merge of a test build slept until it had taken 32/12 of its time. Old and new alternated, and all content digests were equal.
+
+| Run | One flush: seconds; core-seconds | Four flushes: seconds; core-seconds |
+|---|---|---|
+| Clone, emulated | 40.7, 28.3, 33.1; 331, 277, 279 | 24.6, 24.6, 24.2; 276, 273, 270 |
+| Uploads that waited for a flush in it | 36 in each run, which is every lease | None |
+| Restore, emulated, one run | 35.4; 287 | 23.1; 268 |
+| Clone, measured without the emulation | 26.3, 26.0, 25.6; 295, 293, 288 | 28.3, 25.8, 25.4; 318, 289, 286 |
+
+So the change gains nothing on 12 cores, and no CPU time. The runs with 331 and 318 core-seconds probably met more load. The emulation does not show the gain on 32 real cores, which is projected at 13 s to about 10.
+
+The merges of files still run one for each tier, and no upload waits for them. A store that receives runs faster than 36 MB/s for long now accumulates files of 32 MiB, and its lookups probe more runs until
+those merges catch up. That was not measured. A higher memory limit was rejected on paper, since it only delays the wait. Splitting one merge by key range would serve every tier, and was not built.
+
+**The CPU time remains about 1.4 times that of `verify --backup`**, which took 193 core-seconds on these cores. No single cause was found. The first 20 s of a restore's workers had this profile:
+
+| Work | Share | In `verify` too |
+|---|---|---|
+| Decoding ledgers | 28% | Yes |
+| The index's keys, with the walk of the meta that the derivation shares | 21% | Only the walk |
+| The running digest | 15% | Yes |
+| The check of each block's directory and filters | 9% | Yes |
+| Netting and checking buckets, and the other files | 12% | Yes |
+| Sorting and encoding the index run | 5% | No |
+| Fetching segments, and proving pending merges | 2% | In part |
+
+In a clone the store adds about 9% of the whole, and the coordinator 1.5%. Wrong guesses were garbage collection, which was too small to be listed, re-encoding, of which there is none, and the start and the tail,
+at about 0.5 s each. The meta is still walked twice, by the block's check and by the index. One walk would save at most the 9% of that check, and was not tried.
