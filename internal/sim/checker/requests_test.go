@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
@@ -71,6 +72,16 @@ func TestRPCReplyWithoutASyncedLedgerMustNotFollowAWatermark(t *testing.T) {
 		earlier := &Operation{Invoked: operation.Invoked - 2, Returned: operation.Invoked - 1, AtLeast: 1, AtMost: unbounded}
 		if actual := listViolationKinds(earlier, operation); !slices.Equal(actual, []ViolationKind{ViolationBackwardWatermark}) {
 			t.Errorf("%s: expected a backward watermark, actual violations %v", operation, actual)
+		}
+	}
+}
+
+func TestPageOfLedgersMayBeShortOnlyAtItsLimitInBytes(t *testing.T) {
+	for metaBytes, expected := range map[int]Outcome{maxPageBytes - 1024: OutcomeInvalid, maxPageBytes: OutcomeOK} {
+		c := newFixedClient(fmt.Sprintf(`{"result":{"latestLedger":200,"ledgers":[{"sequence":100,"hash":"%s","metadataXdr":"%s"}]}}`,
+			chain.Hash{}, base64.StdEncoding.EncodeToString(make([]byte, metaBytes))))
+		if operation := c.callGetLedgers(t.Context(), 100, 10); operation.Outcome != expected {
+			t.Errorf("one ledger with %d bytes of meta: expected %s, actual %s", metaBytes, expected, operation.Outcome)
 		}
 	}
 }

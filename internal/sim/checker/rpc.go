@@ -17,6 +17,13 @@ import (
 // maxScannedLedgers is the documented limit of one getTransactions.
 const maxScannedLedgers = 10_000
 
+const (
+	// maxPageBytes is the documented size at which a page ends early.
+	maxPageBytes = 16 << 20
+	// maxLedgerFieldBytes bounds the JSON of a ledger in a page, without its header and meta.
+	maxLedgerFieldBytes = 256
+)
+
 func encodeRPCRequest(method string, parameters any) []byte {
 	body, err := json.Marshal(struct {
 		Version    string `json:"jsonrpc"`
@@ -127,24 +134,28 @@ func (c client) callGetLedgers(ctx context.Context, start chain.Sequence, limit 
 		if len(reply.Ledgers) == 0 {
 			operation.AtMost = min(operation.AtMost, start-1)
 		}
-		if uint(len(reply.Ledgers)) < limit {
-			operation.checkShortPage(start+chain.Sequence(len(reply.Ledgers))-1, chain.Sequence(reply.LatestLedger))
-		}
+		pageBytes := 0
 		for index, ledger := range reply.Ledgers {
 			sequence := start + chain.Sequence(index)
+			meta := fields.resolve(operation.decodeBase64(ledger.LedgerMetadata))
+			pageBytes += len(meta) + len(ledger.LedgerHeader) + maxLedgerFieldBytes
 			operation.checkSequence(sequence, chain.Sequence(ledger.Sequence))
 			operation.AtLeast = max(operation.AtLeast, sequence)
 			operation.Claims = append(operation.Claims,
 				Claim{Fact{subjectLedgerHash, sequence, ""}, operation.parseHash(ledger.Hash)},
 				newClaim(subjectHeader, sequence, "", operation.decodeBase64(ledger.LedgerHeader)),
-				newClaim(subjectMeta, sequence, "", fields.resolve(operation.decodeBase64(ledger.LedgerMetadata))))
+				newClaim(subjectMeta, sequence, "", meta))
+		}
+		isFull := uint(len(reply.Ledgers)) >= limit || pageBytes >= maxPageBytes
+		if !isFull {
+			operation.checkShortPage(start+chain.Sequence(len(reply.Ledgers))-1, chain.Sequence(reply.LatestLedger))
 		}
 	}
 	return operation
 }
 
-// checkShortPage checks the last ledger of a page with fewer items than its limit.
-// No page of a generated chain reaches the limit in bytes.
+// checkShortPage checks the last ledger of a page that has reached neither its limit in items nor maxPageBytes.
+// No page of generated transactions reaches the second.
 func (o *Operation) checkShortPage(actual, expected chain.Sequence) {
 	if actual < expected {
 		o.setDefect(ViolationGap, "the page is not full and ends at ledger %d, expected %d", actual, expected)
