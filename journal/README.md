@@ -15,6 +15,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Against stellar-core and Horizon](peers.md)
 - [Syncing from saturated mirrors](mirror-bound.md)
 - [Figures of format 1](format-1-figures.md)
+- [Figures of earlier formats](earlier-figures.md)
 
 ## Consensus and membership
 

@@ -172,7 +172,7 @@ Deriving the ID from the sealed processes would have made the two draws equal, b
 
 ## Cost of the consensus
 
-The fifth version (ad0d03f) and this one each ran `public` with its faults three times, alternately, by the `sim run` command of [One machine](../docs/performance.md#one-machine).
+The fifth version (ad0d03f) and this one each ran `public` with its faults three times, alternately, by the `sim run` command of [One machine](earlier-figures.md#one-machine).
 The first row is of commit eea4e30, and the second of 536e974. Cells are the median and range of the seconds to synced. Every run whose digest was compared had the same one.
 
 | Cluster | ad0d03f | With one raft group |

@@ -96,3 +96,19 @@ With that seed the drill then finished. Its one alarm was a correct page that he
 - Scopes, rate limits, TLS at the query port, and the rotation of tokens and secrets.
 - `--engine none` and `member remove`, unless the campaign drew them.
 - The targets of 2, 3 and 10 s for a new lease or leader. The campaign reports those times, but does not bound them.
+
+## The last changes
+
+A second reader tried the four last changes of the product, and found no defect.
+
+| Change | How it was tried | What remains |
+|---|---|---|
+| The tie-break between pre-votes | 296 emulated elections at a latency of 2 s, with a killed or cut-off rival. All elected a leader within 64 s, against 148 s without it | |
+| Concurrent flushes of the index | 53 random runs with the race detector, I/O errors and power loss | The reserve for a flush counts 256 memory runs, although four flushes can take 1,024 |
+| A failed round of lookups is repeated | By reading | An outage costs one more round before its error |
+| A pending read asks again each second | By reading | A slow peer also causes the repeats, so an overloaded node may search up to five times as much |
+
+The check of a clone whose source has lost its last digest is slightly weaker than the one it replaced: in that case alone, a node that never requests digests would pass.
+
+The simulator ran seeds 2001 to about 2400 on 5b493681, which is about 8,000 runs. Six failed, and none stitched wrong data. One was a bug of the product and four of the harness; `bugs/` has each.
+The sixth, `availability-2397`, was unavailable for 5.2 s during an election, against a bound of 5 s. It was not examined, and is a known issue.

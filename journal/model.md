@@ -387,6 +387,8 @@ The model has no delay for noticing the lost zone. It also assumes that the sync
 A disk with 24 GB free therefore holds a mean store, but not certainly the busiest. The default `bucket_cache_mb` of 32 GiB exceeds that disk. About 12,000 holds the largest bucket and leaves room for the segments.
 Rows about the busiest store and the survivors of a zone are computed by hand, since the model has only sums.
 
+The runs took 122 s and more, and 242 s and more with a lost zone. [Their entry](where-the-time-goes.md#the-run-on-512-workers) compares each figure.
+
 ### The public network
 
 The preset now gives 38.2 minutes instead of 49.8, with 2.23 TB from the mirrors and 5.48 TB a replica. The mirrors are full from the start to the end: 37 minutes are their bytes at 8 Gbit/s.

@@ -1,6 +1,6 @@
 # Why each known issue remains
 
-The goal was at most three. Six remain, and none loses data or gives a wrong answer.
+The goal was at most three. Eight remain, and none loses data or gives a wrong answer.
 
 | Issue | Why it stays | Detail |
 |---|---|---|
@@ -10,6 +10,8 @@ The goal was at most three. Six remain, and none loses data or gives a wrong ans
 | A bucket's download starts again after a bad piece | Only the whole bucket has a hash, so nothing shows which piece was bad | [Races](transfer-races.md#what-a-race-does-not-cover) |
 | The first balance of a busy holder of a SEP-41 token is slow | No ledger entry has that balance in a known form, so it is the sum of the holder's events | [Past state](past-state-check.md#a-busy-holder-of-a-token) |
 | A new node waits for a silent source | Each wait is for an answer that changes how the node starts; see below | [Sources](lease-sources.md) |
+| An election can take more than 5 s | It showed in one of about 8,000 simulated runs, before the tie-break between pre-votes, and was not examined | [Final check](final-check.md#the-last-changes) |
+| A few stores limit a sync on hundreds of workers | It needs a large bucket to be split over several stores | [512 workers](where-the-time-goes.md#what-remains) |
 
 ## The start beside a silent source
 

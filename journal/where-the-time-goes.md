@@ -139,3 +139,64 @@ Its `--data` needs the manifest, the archive's root state file and the lake's `.
 
 The question, written before the machines were started: do 512 workers, 48 stores in three zones and a page cache of half the bucket cache keep the time of a sync flat at 2.5 times the transactions,
 and what does the loss of a zone halfway add? One machine cannot hold that chain, and 175 workers have 2.9 times fewer connections and chunks. [The model's prediction](model.md) is 84 and 111 s.
+
+### Method
+
+The chain is `mainnet-large.json` with seed 51277. One closer and 25 shards, of eight cores each, generated it in 72.6 minutes, where 58 were projected. The closer used 4.3 core-hours and each shard about 0.3.
+Its rate halved in the last third, as its buckets moved to files.
+
+A cluster of 590 machines was refused, since no more than 500 were available. So 256 two-core machines each ran two workers, pinned to one core each, with the 2,000 MiB that a one-core machine's worker takes by default.
+Such a pair shares a link, and can run its tunnels on either core, which slightly favors it over two machines. The sampler read one worker of each pair, so the workers' core-seconds are twice its sum.
+There were 48 four-core stores, three coordinators, a client and a live network. A process on each store's machine held anonymous memory, so that the page cache stayed at half of the bucket cache, and at 1.2 GB or more.
+In the last run its peak was 0.93 to 1.21 times that target. Each machine sent a packet to its peers every 10 s, because the tunnels delay the first packet after a pause. Nine workers were killed after 30, 60 and 90 s.
+
+### Every run
+
+| | Code | Fault or condition | Seconds | Half of the workers had closed a ledger; 90% had finished | Limit | Lookup waits | What came last |
+|---|---|---|---|---|---|---|---|
+| 1 | cb9ad2f8 | | 199.9 | 38; 124 | 77 | 30% | One segment, for 70 s; see below |
+| 2 | cb9ad2f8 | A zone killed at 60 s | 242.1 | 37; not recorded | 104 by 209 s | 31% | Nothing stood out; the surviving workers waited for lookups for half of their time |
+| 3 | ccceecf2 | 31 machines started late | 164.9 | 44; 129 | 73 | 20% | The segment at ledger 1,774,848, for 25 s. Not examined: its worker was not the sampled one |
+| 4 | ccceecf2 | No limit on the page cache | 125.3 | 45; 106 | 63 | 10% | The segment at ledger 1,966,080, for 15 s after its replay |
+| 5 | ccceecf2 | A zone frozen at 60 s | 295.0 | Not recorded | | | The same segment, for 80 s |
+| 6 | 5bea5c3d | | 121.5 | 45; 111 | 59 | 22% | |
+
+All gave the digest `bceeb913` at ledger 1,999,999. The release did not run this chain, and the base of 99 s is from the second set, on other machines. The runs differ in code, so they are no series of three.
+Ledger 1,966,080 is a multiple of 2^17, where deep levels spill. The likely wait is for that segment's object, while the stores also restored copies and answered queries.
+
+The model predicted 84 s and 111 s, which is 31% and at least 54% below the best runs. It had the bytes and the CPU time: 195 GB from the mirrors against 169, 80 from the lakes against 90, 175 GB a replica against 172,
+and 7.8 core-hours against 7.5. It spreads lookups evenly over the stores, and that is its error.
+
+### A canceled round of lookups
+
+In run 1 one worker made 13,528 lookups of one key each, at 6.8 ms each. The other sampled workers made one or two. Its chunk had been split, and it then got the second part too, so it kept its session.
+The end of the first lease had canceled the round for the next checkpoint, and the window took a round that had ended for one that had succeeded. This is from reading the code; it fits the two leases, the one snapshot load and the absent retry in that worker's metrics.
+
+| Option | Result |
+|---|---|
+| A round returns its error, and the window repeats a failed one | Chosen. It covers both engines and every cause of failure. No sampled worker of run 3 made over 30 single lookups |
+| Fetch each ledger's keys again before it closes, and delete the flag that says they were fetched | Not built. It costs every ledger of a lake a second pass over its keys, and does not help execution |
+| Run the rounds under the worker's context | Not built. A revoked lease would keep loading the stores |
+
+The first guess was that the limit on the page cache had made a store slow. The worker's own counters refuted it.
+
+### What remains
+
+Seven stores had under 10% idle time, while the mean store was 47% idle. A profile of those seven, during run 2:
+
+| Share of the process's CPU time | Work |
+|---|---|
+| 40% | Lookups. Of that, 25 points ask the kernel which pages are cached and start the reads |
+| 30% | Receiving segments, and building their index |
+| 10% | Encoding objects |
+
+A worker moves to a bucket's second store only after it alone has waited as long as a load takes, which is 10 s a GB. With large buckets that never happens within such a sync, although hundreds of workers wait at once.
+Splitting a large bucket by key range over several stores would divide its load, its lookups and its object, and so also the first 45 s and the tail. That was not built. Without the limit on the page cache the lookup waits halve, and the time stays the same.
+
+### The checker's short pages
+
+Runs 1, 3, 4 and 5 had 19, 3, 1 and 11 replies that the checker called invalid. The 15 that were printed are all pages of `getLedgers` with seven to nine of ten ledgers, in the burst of 700 transactions a ledger. Those of run 1 were lost when its check was stopped at 93%.
+The API ends a page at 16 MiB, and the checker assumed that no generated chain gets there. It now counts the page's bytes, and still refuses any other short page.
+Nine of those pages were requested again. Each ended at the same ledger, with 16.2 to 18.5 MiB, and had under 16 MiB without its last ledger.
+
+Run 6 compared its 76,000 answered requests, and the 235,008 ledgers that they refer to, with the archive, and found no violation. That took 3.4 minutes. The runs with a lost zone had no such comparison.
