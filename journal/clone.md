@@ -287,3 +287,16 @@ those merges catch up. That was not measured. A higher memory limit was rejected
 
 In a clone the store adds about 9% of the whole, and the coordinator 1.5%. Wrong guesses were garbage collection, which was too small to be listed, re-encoding, of which there is none, and the start and the tail,
 at about 0.5 s each. The meta is still walked twice, by the block's check and by the index. One walk would save at most the 9% of that check, and was not tried.
+
+### The concurrent flushes on 32 cores
+
+`public.json` with seed 61403, on tmpfs, three runs alternating with ad0d03ff (measured). With the flushes, at 5bea5c3d, a clone took 11.9 s (11.7-13.3) against the release's 10.5 (9.4-11.1), or 1.13 times, and kept 28 cores busy.
+Before them, on another machine, it took 1.41 times the release's time and kept 23 busy:
+
+| Command | Seconds: ad0d03ff | bf92d7a1 | Core-seconds: ad0d03ff | bf92d7a1 |
+|---|---|---|---|---|
+| A replay from a directory, for comparison | 27.8 (25.9-29.7) | 27.7 (27.6-28.1) | 838 (792-892) | 841 (836-853) |
+| Clone | 9.3 (9.1-10.0) | **13.1** (13.1-14.4) | 242 (241-265) | **305** (303-335) |
+| Restore | 9.0 (8.2-10.8) | **13.0** (12.2-13.5) | 238 (233-282) | **299** (294-326) |
+| `backup` | 1.5 (1.5-1.7) | 1.1 (1.1-1.2) | | |
+| `verify --backup` | 8.5 (8.4-9.1) | 8.0 (7.8-8.7) | 199 (198-212) | 218 (211-236) |

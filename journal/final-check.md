@@ -112,3 +112,7 @@ The check of a clone whose source has lost its last digest is slightly weaker th
 
 The simulator ran seeds 2001 to about 2400 on 5b493681, which is about 8,000 runs. Six failed, and none stitched wrong data. One was a bug of the product and four of the harness; `bugs/` has each.
 The sixth, `availability-2397`, was unavailable for 5.2 s during an election, against a bound of 5 s. It was not examined, and is a known issue.
+
+The whole check was then repeated on 5bea5c3d, the last change of the code, with seed 759062070. It found no violation among 130,686 archive files and records, 65,148 watermark replies, 97,477 stream events,
+27,259 RPC replies and 26,476 replies of clones and restores. All 32 campaign scenarios passed, and all 141 corrupted records were detected.
+On the same commit the 45 cases of [the upgrade check](upgrade-check.md) passed, and so did the 259 scripts of fixed bugs.

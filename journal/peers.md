@@ -172,3 +172,8 @@ A page of 50 transactions took 21.1 core-ms there, against 17.1 above, which loo
 
 Trial runs before the series are not in the medians. stellar-core's six ranges of the small chain took 26.5 core-seconds in memory and 58.1 with SQLite, and Horizon took 493 while a compiler shared its cores.
 Both of stellar-core's times are below all three of its measured runs, which shows how much the load moves these figures.
+
+## On the last commit
+
+Only ledgersync's side was repeated, three times, at 5bea5c3d and a load of about 15. Against the peers' medians above, the CPU ratios were 5.8 and 10.8 for stellar-core and 11.6 for Horizon, with the same hashes and digests.
+The machine was less busy than for the peers, so the manual keeps the alternated figures.
