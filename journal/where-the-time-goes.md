@@ -169,12 +169,12 @@ and 7.8 core-hours against 7.5. It spreads lookups evenly over the stores, and t
 
 ### A canceled round of lookups
 
-In run 1 one worker made 13,528 lookups of one key each, at 6.8 ms each. The other sampled workers made one or two. Its chunk had been split, and it then got the second part too, so it kept its session.
+In run 1 one worker made 13,528 lookups of one key each, at 6.8 ms each. The other sampled workers made at most four. Its chunk had been split, and it then got the second part too, so it kept its session.
 The end of the first lease had canceled the round for the next checkpoint, and the window took a round that had ended for one that had succeeded. This is from reading the code; it fits the two leases, the one snapshot load and the absent retry in that worker's metrics.
 
 | Option | Result |
 |---|---|
-| A round returns its error, and the window repeats a failed one | Chosen. It covers both engines and every cause of failure. No sampled worker of run 3 made over 30 single lookups |
+| A round returns its error, and the window repeats a failed one | Chosen. It covers both engines and every cause of failure. No sampled worker of runs 3, 4 and 6 made over three single lookups. The fault showed in only one of 256 before, so that alone proves little; the unit test has the mechanism |
 | Fetch each ledger's keys again before it closes, and delete the flag that says they were fetched | Not built. It costs every ledger of a lake a second pass over its keys, and does not help execution |
 | Run the rounds under the worker's context | Not built. A revoked lease would keep loading the stores |
 
