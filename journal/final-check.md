@@ -116,3 +116,10 @@ The sixth, `availability-2397`, was unavailable for 5.2 s during an election, ag
 The whole check was then repeated on 5bea5c3d, the last change of the code, with seed 759062070. It found no violation among 130,686 archive files and records, 65,148 watermark replies, 97,477 stream events,
 27,259 RPC replies and 26,476 replies of clones and restores. All 32 campaign scenarios passed, and all 141 corrupted records were detected.
 On the same commit the 45 cases of [the upgrade check](upgrade-check.md) passed, and so did the 259 scripts of fixed bugs.
+
+## A test that depended on real time
+
+`TestMirrorIsReplacedDuringASyncAndItsConcurrencyIsCapped` failed once in the gate, with three concurrent requests under a cap of two. It failed again in one of 120 runs that shared 32 cores.
+The first guess was a request of the coordinator, since the cap is for each process. The log of the reproduction showed another cause: the first of the three requests was the last on its connection, and a new connection carried the third.
+So the worker had canceled it, and the test's server had not noticed within its latency of 10 ms. The server now counts a request only once its connection carries another, which a canceled request's never does.
+The test still expects exactly two, and fails with a cap of three.

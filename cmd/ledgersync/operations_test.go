@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -235,9 +236,24 @@ type countingMirror struct {
 	url                     string
 	requestCount, sentBytes atomic.Int64
 	mutex                   sync.Mutex
-	// delays holds the start and end of the latency of each request that its client did not cancel. A server
-	// learns of a cancellation late, so that request may overlap the one that has taken its slot.
+	// delays holds the start and end of the latency of each request that its client did not cancel. A canceled request
+	// may overlap the one that has taken its slot, and the server may learn of that at any later time.
 	delays [][2]time.Time
+}
+
+// lastDelayKey is the context key of a *[2]time.Time, the latency of the last request of a connection.
+type lastDelayKey struct{}
+
+// recordDelay adds the previous request of the connection to delays. A cancellation closes
+// the connection, so only a further request on it proves that the previous one was not canceled.
+func (m *countingMirror) recordDelay(request *http.Request, startTime time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	lastDelay := request.Context().Value(lastDelayKey{}).(*[2]time.Time)
+	if !lastDelay[0].IsZero() {
+		m.delays = append(m.delays, *lastDelay)
+	}
+	*lastDelay = [2]time.Time{startTime, time.Now()}
 }
 
 func (m *countingMirror) getMaxConcurrency() (maxCount int) {
@@ -257,18 +273,14 @@ func (m *countingMirror) getMaxConcurrency() (maxCount int) {
 
 func startCountingMirror(t *testing.T, source *generatortest.Chain, latency time.Duration) *countingMirror {
 	m := new(countingMirror)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		m.requestCount.Add(1)
 		startTime := time.Now()
 		select {
 		case <-time.After(latency):
 		case <-request.Context().Done():
 		}
-		if request.Context().Err() == nil {
-			m.mutex.Lock()
-			m.delays = append(m.delays, [2]time.Time{startTime, time.Now()})
-			m.mutex.Unlock()
-		}
+		m.recordDelay(request, startTime)
 		content, err := os.ReadFile(filepath.Join(source.ArchiveDirectory, strings.TrimPrefix(request.URL.Path, "/prefix/")))
 		if err != nil {
 			http.NotFound(writer, request)
@@ -277,6 +289,10 @@ func startCountingMirror(t *testing.T, source *generatortest.Chain, latency time
 		m.sentBytes.Add(int64(len(content)))
 		_, _ = writer.Write(content)
 	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, lastDelayKey{}, new([2]time.Time))
+	}
+	server.Start()
 	t.Cleanup(server.Close)
 	m.url = server.URL + "/prefix/"
 	return m
