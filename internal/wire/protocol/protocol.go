@@ -15,7 +15,7 @@ import (
 
 const (
 	// Version is the version of these messages. Processes must agree on it.
-	Version = 5
+	Version = 6
 	// FormatVersion is the version of the segments and backups of an Identity. A member's directory has nodestate.FormatVersion.
 	FormatVersion = 3
 
