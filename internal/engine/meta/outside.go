@@ -23,7 +23,9 @@ func (s *session) closeFromMeta(ctx context.Context, anchored *chain.Ledger, hor
 	case s.isTrusting:
 		closed, err = s.takeTrustedMeta(ctx, anchored)
 	default:
-		closed, err = s.proveMeta(ctx, anchored, horizon)
+		if closed, err = s.proveMeta(ctx, anchored, horizon); isRepairSearchError(err) {
+			closed, err = s.proveWithoutRepairs(ctx, anchored, err)
+		}
 	}
 	if err == nil && s.isTrusting && anchored.Sequence.IsCheckpoint() {
 		err = s.reloadState(ctx, anchored)
@@ -84,7 +86,7 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 		s.prover.isPrefetched = anchored.Sequence <= s.prefetchedLedger
 		err = accept(anchored)
 		s.prover.isPrefetched = false
-		if rejection == nil || isEnvironmentError(ctx, err) {
+		if rejection == nil || isInconclusive(ctx, err) {
 			return closed, err
 		}
 	}
@@ -94,7 +96,7 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 	} else if !hasSources {
 		if s.options.Meta.HasNetwork() { // Another endpoint may have a good copy.
 			findErr := s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, IsUnproven: true, Accept: accept})
-			if findErr == nil || isEnvironmentError(ctx, findErr) || archive.FindUnreadableLedger(findErr) != nil {
+			if findErr == nil || isInconclusive(ctx, findErr) || archive.FindUnreadableLedger(findErr) != nil {
 				return closed, findErr
 			}
 			if err = rejection; rejection == nil {
@@ -106,7 +108,7 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 	// The first ledger commits the pending merges of an old snapshot, which no hash has proven.
 	isUnproven := previous.Sequence == s.snapshotLedger && previous.Version <= versionWithoutShadows
 	err = s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, IsUnproven: isUnproven, Rejection: rejection, Accept: accept})
-	if err == nil || rejection == nil || isUnproven || isEnvironmentError(ctx, err) {
+	if err == nil || rejection == nil || isUnproven || isInconclusive(ctx, err) {
 		return closed, err
 	}
 	if anchored.StitchedMeta != nil {
@@ -122,7 +124,7 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 		if trustErr == nil {
 			s.options.Warn(fmt.Errorf("ledger %d has the meta of a trusted source, because %s", anchored.Sequence, rejection.Error()))
 		}
-		if trustErr == nil || isEnvironmentError(ctx, trustErr) {
+		if trustErr == nil || isInconclusive(ctx, trustErr) {
 			return closed, trustErr
 		}
 	}
@@ -131,6 +133,11 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 		return closed, err
 	}
 	return closed, nil
+}
+
+// isInconclusive reports whether err says nothing about the meta, so that it must reach the caller with its type and its party.
+func isInconclusive(ctx context.Context, err error) bool {
+	return isEnvironmentError(ctx, err) || isRepairSearchError(err)
 }
 
 // startTrusting closes a ledger whose state no meta gives, because of rejection. The rest of its checkpoint is trusted too.

@@ -78,10 +78,43 @@ func (s *session) proveWithRepairs(ctx context.Context, ledger *chain.Ledger, is
 			break
 		}
 	}
-	if _, isRefuted := errors.AsType[*engine.InvalidMetaError](err); err == nil || isRefuted || isEnvironmentError(ctx, err) || s.options.ReadClonedMeta == nil {
-		return err
+	if lacksRepairs(ctx, err) && s.options.ReadClonedMeta != nil {
+		err = s.proveWithEarlierMeta(ctx, ledger, isTrusted, err)
 	}
-	return s.proveWithEarlierMeta(ctx, ledger, isTrusted, err)
+	if lacksRepairs(ctx, err) {
+		return repairSearchError{err}
+	}
+	return err
+}
+
+// lacksRepairs reports whether err, the result of a proof with repairs, means that they were not found.
+func lacksRepairs(ctx context.Context, err error) bool {
+	_, isRefuted := errors.AsType[*engine.InvalidMetaError](err)
+	return err != nil && !isRefuted && !isEnvironmentError(ctx, err)
+}
+
+// repairSearchError leaves a copy of the upgrade to protocol 24 neither proven nor refuted: it is false, or it needs the repairs.
+type repairSearchError struct{ error }
+
+func (e repairSearchError) Unwrap() error { return e.error }
+
+func isRepairSearchError(err error) bool {
+	_, isSearchError := errors.AsType[repairSearchError](err)
+	return isSearchError
+}
+
+// proveWithoutRepairs closes the upgrade to protocol 24 from any source whose copy needs no repairs, or else returns searchErr.
+// It blames no source, since the true copy may need them.
+func (s *session) proveWithoutRepairs(ctx context.Context, anchored *chain.Ledger, searchErr error) (closed chain.Ledger, err error) {
+	s.prover.repairs = nil
+	err = s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, IsUnproven: true, Accept: func(candidate *chain.Ledger) error {
+		closed = *candidate
+		return s.prover.proveLedger(&closed, anchored.IsStitched)
+	}})
+	if err == nil || isEnvironmentError(ctx, err) {
+		return closed, err
+	}
+	return closed, searchErr
 }
 
 // proveWithCheckpoint proves ledger with the repairs that follow from headers, one copy of its checkpoint.

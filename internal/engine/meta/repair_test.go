@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"github.com/stretchr/testify/require"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -93,5 +95,58 @@ func TestOnlyListedLedgersAreReadOnThePublicNetwork(t *testing.T) {
 	actual := slices.Collect(iterateRepairLedgers(network.PublicNetworkPassphrase, listedLedger))
 	if len(actual) > 478 || actual[0] != (chain.Range{First: listedLedger, Last: listedLedger}) || actual[1].Last >= listedLedger {
 		t.Errorf("expected single ledgers that descend from %d, actual %v", listedLedger, actual)
+	}
+}
+
+// copySource is a meta source with a trusted member, whose members hold copies of one ledger.
+type copySource struct {
+	engine.MetaSource
+	copies [][]byte
+}
+
+func (copySource) HasSources() (hasAny, hasTrusted bool) { return true, true }
+
+func (s copySource) FindMeta(_ context.Context, request engine.MetaRequest) (err error) {
+	for _, meta := range s.copies {
+		candidate := *request.Ledger
+		candidate.Meta = meta
+		err = request.Accept(&candidate)
+		if _, isInvalid := errors.AsType[*engine.InvalidMetaError](err); !isInvalid {
+			break
+		}
+	}
+	return err
+}
+
+func TestUpgradeTo24WithoutItsCheckpointTriesEverySource(t *testing.T) {
+	t.Parallel()
+	previous, updated := newCodeEntry(1, 1, "old"), newCodeEntry(1, 3, "new")
+	c := newArchivalChain(t, 23, wholeScan, previous)
+	c.appendEmptyLedgers(3)
+	c.appendLedger(ledgerPlan{newVersion: 24, updated: [][2]xdr.LedgerEntry{{previous, updated}}})
+	trueMeta := c.ledgers[1].Meta
+	falseValue, falseState := bytes.Replace(trueMeta, []byte("new"), []byte("bad"), 1), bytes.Replace(trueMeta, []byte("old"), []byte("bad"), 1)
+	for name, test := range map[string]struct {
+		copies   [][]byte
+		expected error
+	}{
+		"true copy last":              {[][]byte{falseValue, trueMeta}, nil},
+		"refuted copy first":          {[][]byte{falseState, falseValue, trueMeta}, nil},
+		"no true copy":                {[][]byte{falseValue}, fs.ErrNotExist},
+		"refuted copy, and none true": {[][]byte{falseState, falseValue}, fs.ErrNotExist},
+	} {
+		s := &session{prover: *c.prover.Clone(), Engine: New(Options{
+			Meta: copySource{copies: test.copies},
+			GetCheckpointHeaders: func(context.Context, chain.Sequence) iter.Seq2[[]chain.Ledger, error] {
+				return func(yield func([]chain.Ledger, error) bool) { yield(nil, fs.ErrNotExist) }
+			},
+		})}
+		t.Cleanup(s.Close)
+		last, upgrade := c.ledgers[0], c.ledgers[1]
+		require.NoError(t, s.prover.Prove(&last))
+		s.last, upgrade.Meta = &last, test.copies[0]
+		closed, _, err := s.closeFromMeta(t.Context(), &upgrade, upgrade.Sequence)
+		require.ErrorIs(t, err, test.expected, name)
+		require.True(t, err != nil || bytes.Equal(trueMeta, closed.Meta), name)
 	}
 }

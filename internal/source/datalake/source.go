@@ -320,6 +320,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		}
 		s.reject(&r, cached.origin, contentErr)
 	}
+	var acceptErr error // is the caller's own, even if it is the failure of another pool
 	object := mirror.ObjectRequest{
 		Name: fmt.Sprintf("the meta of ledger %d", needed.First), Checkpoint: needed.First.Checkpoint(), Includes: includes, IsUnproven: r.isUnproven,
 		IsDue: func(name string) bool { return members[name].isDue(needed.First) },
@@ -337,8 +338,8 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 			}
 			received := &batch{origin{name, path}, decoded}
 			contentErr, localErr := s.offerBatch(ctx, received, r)
-			if localErr != nil {
-				return mirror.NewLocalError(localErr)
+			if acceptErr = localErr; acceptErr != nil {
+				return mirror.NewLocalError(acceptErr)
 			}
 			if served.noteServed(needed.First); contentErr == nil && !needed.Covers(received.Ledgers) {
 				s.cache.add(received)
@@ -358,6 +359,15 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		defer s.fetches.Release(1)
 	}
 	err = s.pool.FetchObject(ctx, object)
+	if acceptErr != nil {
+		return served, acceptErr
+	}
+	members.attributeFailure(ctx, err)
+	return served, err
+}
+
+// attributeFailure names the members in err, the result of a fetch from their pool, and doubts their layouts.
+func (members memberSet) attributeFailure(ctx context.Context, err error) {
 	// The cause of ctx may be the failure of a parallel fetch, which has named its members already.
 	if failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure && !errors.Is(context.Cause(ctx), failure) {
 		for index := range failure.Failure.Answers {
@@ -366,7 +376,6 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 			answer.URL = members[answer.URL].name
 		}
 	}
-	return served, err
 }
 
 // offerBatch passes the ledgers of offered to r.accept. It tells an error of the content from any other.

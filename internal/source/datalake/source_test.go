@@ -313,3 +313,12 @@ func TestCheckpointComesFromOneSource(t *testing.T) {
 		}
 	})
 }
+
+func TestMirrorFailureOfAcceptIsReturnedUnchanged(t *testing.T) {
+	t.Parallel()
+	const mirrorURL = "https://mirror.example"
+	expected := &mirror.NoGoodCopyError{Failure: protocol.FileFailure{Answers: []protocol.MirrorAnswer{{URL: mirrorURL}}}}
+	request := engine.MetaRequest{Ledger: &getLedgers()[99], Accept: func(*chain.Ledger) error { return expected }}
+	require.Same(t, expected, openSource(t, nil, writeLake(t, 1, nil)).FindMeta(t.Context(), request))
+	require.Equal(t, mirrorURL, expected.Failure.Answers[0].URL)
+}
