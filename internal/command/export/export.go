@@ -183,7 +183,11 @@ func (e *exporter) checkTrustedHashes(ctx context.Context, watermark chain.Seque
 	}
 	defer body.Close()
 	var content bytes.Buffer
-	anchors, err := archive.ReadTrustedHashes(io.TeeReader(body, &content))
+	reader := &errorRecorder{input: body}
+	anchors, err := archive.ReadTrustedHashes(io.TeeReader(reader, &content))
+	if reader.err != nil {
+		return false, reader.err
+	}
 	if err != nil {
 		return false, fmt.Errorf("%w; if the file is damaged, delete it", err)
 	}

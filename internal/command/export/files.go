@@ -79,7 +79,7 @@ type errorRecorder struct {
 
 func (r *errorRecorder) Read(buffer []byte) (int, error) {
 	count, err := r.input.Read(buffer)
-	if err != nil && err != io.EOF { // A wrapped io.EOF is a lost connection.
+	if err != nil && err != io.EOF { // Only io.EOF itself is the end.
 		r.err = err
 	}
 	return count, err

@@ -42,8 +42,8 @@ type parquetExporter struct {
 	networkID      chain.Hash
 	ledgersPerFile chain.Sequence
 	checksFiles    bool
-	// fileSizes has the size in bytes of each file that existed at the start.
-	fileSizes map[string]int64
+	// listedKeys has the files that existed at the start.
+	listedKeys map[string]bool
 }
 
 // RunParquet exports a range of ledgers as the tables of package warehouse, and checks them against the node's content digests.
@@ -91,11 +91,15 @@ func (e *parquetExporter) getPartitionStart(ledger chain.Sequence) chain.Sequenc
 
 // exportPartition makes the files of a partition hold requested, the ledgers that any of them holds already, and those between.
 func (e *parquetExporter) exportPartition(ctx context.Context, requested chain.Range) error {
-	descriptions, err := e.describePartition(ctx, e.getPartitionStart(requested.First))
+	start := e.getPartitionStart(requested.First)
+	descriptions, hasFiles, err := e.describePartition(ctx, start)
 	if err != nil {
 		return fmt.Errorf("%s: %w", e.store, err)
 	}
 	ledgers, completeCount := requested, 0
+	if hasFiles && len(descriptions) == 0 { // No footer says which ledgers the files held, and none of those may be lost.
+		ledgers = chain.Range{First: max(start, 1), Last: min(start+e.ledgersPerFile-1, e.watermark)}
+	}
 	for _, description := range descriptions {
 		ledgers = chain.Range{First: min(ledgers.First, description.FirstLedger), Last: max(ledgers.Last, description.LastLedger)}
 	}
@@ -106,7 +110,7 @@ func (e *parquetExporter) exportPartition(ctx context.Context, requested chain.R
 	}
 	isKept := completeCount == len(warehouse.Tables)
 	if isKept && e.checksFiles {
-		if isKept, err = e.checkPartition(ctx, e.getPartitionStart(requested.First)); err != nil {
+		if isKept, err = e.checkPartition(ctx, start); err != nil {
 			return fmt.Errorf("%s: %w", e.store, err)
 		}
 	}
@@ -117,7 +121,7 @@ func (e *parquetExporter) exportPartition(ctx context.Context, requested chain.R
 		e.reportProgress(requested.Count())
 		return nil
 	}
-	return e.putFiles(ctx, e.getPartitionStart(ledgers.First), map[string]io.Writer{}, func(outputs map[string]io.Writer) error {
+	return e.putFiles(ctx, start, map[string]io.Writer{}, func(outputs map[string]io.Writer) error {
 		return e.writeTables(ctx, outputs, ledgers, requested)
 	})
 }

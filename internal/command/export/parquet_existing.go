@@ -25,11 +25,11 @@ func getParquetKey(table string, partitionStart chain.Sequence) string {
 
 // inspectOutput lists the existing files, and sets ledgersPerFile. It refuses an output of another layout, schema or chain.
 func (e *parquetExporter) inspectOutput(ctx context.Context, requestedLedgersPerFile uint32) error {
-	e.fileSizes = map[string]int64{}
+	e.listedKeys = map[string]bool{}
 	for _, table := range warehouse.Tables {
-		if err := e.store.List(ctx, table, func(key string, sizeBytes int64) {
+		if err := e.store.List(ctx, table, func(key string, _ int64) {
 			if parquetKeyPattern.MatchString(key) {
-				e.fileSizes[key] = sizeBytes
+				e.listedKeys[key] = true
 			}
 		}); err != nil {
 			return err
@@ -52,7 +52,7 @@ func (e *parquetExporter) inspectOutput(ctx context.Context, requestedLedgersPer
 // findSample returns the intact file with the highest ledgers up to the watermark, whose hash covers all before them.
 // If there is none, it returns any intact file, or else no key.
 func (e *parquetExporter) findSample(ctx context.Context) (sampleKey string, sample warehouse.Description, _ error) {
-	keys := slices.SortedFunc(maps.Keys(e.fileSizes), func(a, b string) int {
+	keys := slices.SortedFunc(maps.Keys(e.listedKeys), func(a, b string) int {
 		return strings.Compare(b[strings.IndexByte(b, '/'):], a[strings.IndexByte(a, '/'):])
 	})
 	if index := slices.IndexFunc(keys, func(key string) bool {
@@ -75,22 +75,27 @@ func (e *parquetExporter) findSample(ctx context.Context) (sampleKey string, sam
 	return sampleKey, sample, nil
 }
 
-// describePartition returns the descriptions of a partition's intact files.
-func (e *parquetExporter) describePartition(ctx context.Context, start chain.Sequence) (descriptions []warehouse.Description, _ error) {
+// describePartition returns the descriptions of a partition's intact files, and whether it has any file.
+func (e *parquetExporter) describePartition(ctx context.Context, start chain.Sequence) (
+	descriptions []warehouse.Description, hasFiles bool, _ error,
+) {
 	for _, table := range warehouse.Tables {
 		key := getParquetKey(table, start)
+		if !e.listedKeys[key] {
+			continue
+		}
 		description, isIntact, err := e.readDescription(ctx, key)
 		if isIntact && !slices.Contains(descriptions, description) {
 			err = e.checkDescription(ctx, key, &description)
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		if isIntact {
+		if hasFiles = true; isIntact {
 			descriptions = append(descriptions, description)
 		}
 	}
-	return descriptions, nil
+	return descriptions, hasFiles, nil
 }
 
 // checkPartition reads the files of a partition, and reports whether each has its checksum.
@@ -113,34 +118,30 @@ func (e *parquetExporter) checkPartition(ctx context.Context, start chain.Sequen
 	return true, nil
 }
 
-// readDescription reports an absent file, and one without a valid footer, as not intact.
+// readDescription reports a file without a valid footer as not intact. A failed read is an error.
 func (e *parquetExporter) readDescription(ctx context.Context, key string) (_ warehouse.Description, isIntact bool, _ error) {
-	sizeBytes, isPresent := e.fileSizes[key]
-	if !isPresent {
-		return warehouse.Description{}, false, nil
+	input, sizeBytes, err := objectstore.OpenReaderAt(ctx, e.store, key)
+	if err != nil {
+		return warehouse.Description{}, false, err
 	}
-	content := &readAtErrorRecorder{input: objectstore.NewReaderAt(ctx, e.store, key)}
-	description, err := warehouse.ReadDescription(content, sizeBytes)
+	// The section itself refuses the reads outside the file that a damaged footer causes.
+	content := &readAtErrorRecorder{input: input}
+	description, err := warehouse.ReadDescription(io.NewSectionReader(content, 0, sizeBytes), sizeBytes)
 	if errors.Is(err, warehouse.ErrNoDescription) {
 		return description, false, fmt.Errorf("%s is another program's file: %w; give a new location", key, err)
 	}
 	return description, err == nil && content.err == nil, content.err
 }
 
-// readAtErrorRecorder is errorRecorder for random access.
+// readAtErrorRecorder is errorRecorder for random access within a file.
 type readAtErrorRecorder struct {
 	input io.ReaderAt
 	err   error
 }
 
 func (r *readAtErrorRecorder) ReadAt(buffer []byte, offset int64) (int, error) {
-	if offset < 0 { // The footer of a truncated file.
-		return 0, io.ErrUnexpectedEOF
-	}
 	count, err := r.input.ReadAt(buffer, offset)
-	if err != io.EOF && err != io.ErrUnexpectedEOF { //nolint:errorlint // A wrapped one is a lost connection.
-		r.err = cmp.Or(r.err, err)
-	}
+	r.err = cmp.Or(r.err, err)
 	return count, err
 }
 

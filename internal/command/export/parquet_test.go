@@ -195,14 +195,43 @@ func TestParquetExportLeavesAnotherOutputUnmodified(t *testing.T) {
 	requireRefusal(node, 0, "another program's file")
 }
 
+func TestParquetExportRestoresThePartitionIfNoFooterIsValid(t *testing.T) {
+	node, directory := newParquetNode(t, 2), t.TempDir()
+	_, err := node.runExport(directory, 0, 0, 100)
+	require.NoError(t, err)
+	expected := readDirectory(t, directory)
+	for _, table := range warehouse.Tables {
+		require.NoError(t, os.Truncate(filepath.Join(directory, table, "0000000100.parquet"), 100))
+	}
+	_, err = node.runExport(directory, 150, 160, 0)
+	require.NoError(t, err)
+	requireFiles(t, directory, expected)
+}
+
 func TestParquetExportToS3(t *testing.T) {
 	server, node := s3test.Start(t), newParquetNode(t, 2)
 	server.SetEnvironment(t)
 	location := server.GetURL(s3test.PrivateBucket, "tables")
 	_, err := node.runExport(location, 0, 150, 100)
 	require.NoError(t, err)
-	if summary, err := node.runExport(location, 0, 0, 0); err != nil || summary.FilesKept != 5 || summary.FilesWritten != 15 {
-		t.Fatalf("expected 5 kept and 15 written files, actual summary %+v and error %v", summary, err)
+	// The first reply for each range of each file ends after its headers. The rows before ledger 151 must remain.
+	var cutRequests sync.Map
+	proxy := server.StartProxy(t, func(writer http.ResponseWriter, request *http.Request, forward http.Handler) bool {
+		_, wasCut := cutRequests.LoadOrStore(request.URL.Path+request.Header.Get("Range"), true)
+		if wasCut || request.Method != http.MethodGet {
+			return false
+		}
+		reply := httptest.NewRecorder()
+		forward.ServeHTTP(reply, request)
+		maps.Copy(writer.Header(), reply.Header())
+		writer.WriteHeader(reply.Code)
+		return true
+	})
+	if summary, err := node.runExport(proxy.GetURL(s3test.PrivateBucket, "tables"), 151, 0, 0); err != nil || summary.FilesWritten != 15 {
+		t.Fatalf("expected 15 written files, actual summary %+v and error %v", summary, err)
+	}
+	if summary, err := node.runExport(location, 0, 99, 0); err != nil || summary.FilesKept != 5 || summary.FilesWritten != 0 {
+		t.Fatalf("expected 5 kept files, actual summary %+v and error %v", summary, err)
 	}
 	store, err := objectstore.Open(location)
 	require.NoError(t, err)

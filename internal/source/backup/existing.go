@@ -141,7 +141,11 @@ var errOtherContent = errors.New("it is the backup of other content")
 // openMatchingSegment opens a segment that was present at the start, and applies compareSegment.
 func (w *writer) openMatchingSegment(ctx context.Context, ledgers chain.Range) (*segment.Reader, error) {
 	key := clonesource.GetSegmentKey(ledgers)
-	reader, err := segment.Open(objectstore.NewReaderAt(ctx, w.Output, key), w.sizes[key])
+	content, sizeBytes, err := objectstore.OpenReaderAt(ctx, w.Output, key)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	reader, err := segment.Open(content, sizeBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}

@@ -65,14 +65,20 @@ func (c *ContentChecker) CheckPendingMerges(ctx context.Context) (firstUnproven 
 
 func (c *ContentChecker) checkState(ctx context.Context, state *archive.State) (isProven bool, _ error) {
 	err := c.prover.proveMerges(ctx, state)
-	if errors.Is(err, ErrUncommittedMerge) || errors.Is(err, errShallowMismatch) && c.backup.hasIncompleteMeta(ctx, state.CurrentLedger+1) {
+	if errors.Is(err, ErrUncommittedMerge) {
 		return false, nil
+	}
+	if errors.Is(err, errShallowMismatch) { // It is damage only if the meta is known to be complete.
+		if isIncomplete, readError := c.backup.hasIncompleteMeta(ctx, state.CurrentLedger+1); isIncomplete || readError != nil {
+			return false, readError
+		}
 	}
 	return err == nil, err
 }
 
 // hasIncompleteMeta reports whether b has the ledger sequence with meta that need not give the bucket of its changes.
-func (b *Backup) hasIncompleteMeta(ctx context.Context, sequence chain.Sequence) (isIncomplete bool) {
+// The error is that of a failed read.
+func (b *Backup) hasIncompleteMeta(ctx context.Context, sequence chain.Sequence) (isIncomplete bool, _ error) {
 	err := b.readSegment(ctx, sequence, func(source *segment.Reader) error {
 		ledger, err := source.ReadLedger(sequence)
 		if err != nil {
@@ -84,5 +90,8 @@ func (b *Backup) hasIncompleteMeta(ctx context.Context, sequence chain.Sequence)
 		})
 		return err
 	})
-	return err == nil && isIncomplete
+	if isDefinite(classifyError(err)) {
+		return false, nil
+	}
+	return isIncomplete && err == nil, err
 }

@@ -108,8 +108,8 @@ func copySegment(body io.ReadCloser, sizeBytes int64, temporaryDirectory string)
 		return &Segment{File: io.NewSectionReader(bytes.NewReader(content), 0, sizeBytes), release: func() { bufferPool.Put(buffer) }}, nil
 	}
 	file, err := os.CreateTemp(temporaryDirectory, "clone-*"+vfs.TemporarySuffix)
-	if err != nil {
-		return nil, err
+	if err != nil { // Not wrapped, since an absent temporaryDirectory is not an absent segment.
+		return nil, errors.New("create the temporary copy of a segment: " + err.Error())
 	}
 	if err = os.Remove(file.Name()); err == nil {
 		sizeBytes, err = io.CopyBuffer(struct{ io.Writer }{file}, io.LimitReader(body, maxSegmentBytes), make([]byte, 256<<10))

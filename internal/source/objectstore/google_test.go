@@ -104,7 +104,7 @@ func (g *googleServer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 }
 
 func (g *googleServer) listObjects(writer io.Writer, prefix string) {
-	fmt.Fprint(writer, "<ListBucketResult>")
+	fmt.Fprint(writer, "<ListBucketResult><IsTruncated>false</IsTruncated>")
 	for key, object := range g.objects {
 		if strings.HasPrefix(key, prefix) {
 			fmt.Fprintf(writer, "<Contents><Key>%s</Key><Size>%d</Size></Contents>", key, len(object.content))
@@ -271,7 +271,7 @@ func TestRedirectCarriesNoCredentialToAnotherOrigin(t *testing.T) {
 		if actual := request.Header.Get("Authorization") + request.Header.Get("X-Amz-Security-Token"); actual != "" {
 			t.Errorf("%s %s: expected no credential, actual %q", request.Method, request.URL, actual)
 		}
-		fmt.Fprint(writer, "<ListBucketResult></ListBucketResult>")
+		fmt.Fprint(writer, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 	}))
 	defer other.Close()
 	redirector := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusTemporaryRedirect))

@@ -16,11 +16,13 @@ import (
 )
 
 // Store is a set of objects with slash-separated keys. It is safe for concurrent use.
+//
+// Callers replace what is absent or invalid, so a failure never resembles either: an error matches fs.ErrNotExist only if the
+// store answered so, and io.EOF or io.ErrUnexpectedEOF only at the object's end. A listing is complete, or returns an error.
 type Store interface {
 	// String returns the store's absolute URL, which Open accepts.
 	String() string
 	// Get returns the content of an object from offset, and its whole size.
-	// The error matches fs.ErrNotExist if the store answered that it is absent.
 	Get(ctx context.Context, key string, offset int64) (content io.ReadCloser, sizeBytes int64, err error)
 	// Put durably replaces an object with what write produces. A reader sees the
 	// previous or the new content, never a part. An error of write is returned wrapped.
@@ -126,16 +128,24 @@ func GetNonzeroSize(ctx context.Context, store Store, key string) (int64, error)
 	return sizeBytes, body.Close()
 }
 
-// NewReaderAt returns an object for a few reads within its size, each of which is one Get.
-func NewReaderAt(ctx context.Context, store Store, key string) io.ReaderAt {
+// OpenReaderAt returns an object for a few reads within sizeBytes, each of which is one Get.
+// A read fails with ErrConflict if the object's size has changed.
+func OpenReaderAt(ctx context.Context, store Store, key string) (_ io.ReaderAt, sizeBytes int64, _ error) {
+	body, sizeBytes, err := store.Get(ctx, key, 0)
+	if err != nil {
+		return nil, 0, err
+	}
 	return readerAtFunc(func(buffer []byte, offset int64) (int, error) {
-		body, _, err := store.Get(ctx, key, offset)
+		body, currentBytes, err := store.Get(ctx, key, offset)
 		if err != nil {
 			return 0, err
 		}
 		defer body.Close()
+		if currentBytes != sizeBytes {
+			return 0, fmt.Errorf("read %s in %s: %w", key, store, ErrConflict)
+		}
 		return io.ReadFull(body, buffer)
-	})
+	}), sizeBytes, body.Close()
 }
 
 type readerAtFunc func(buffer []byte, offset int64) (int, error)

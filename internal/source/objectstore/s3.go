@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"path"
 	"regexp"
@@ -192,13 +193,13 @@ func (s *S3) Replace(ctx context.Context, key string, previous, content []byte) 
 	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)}
 	var current *s3.GetObjectOutput // nil if the object is absent
 	compare := func() (isWritten bool, err error) {
-		current, err = clients.api.GetObject(ctx, &s3.GetObjectInput{Bucket: input.Bucket, Key: input.Key})
-		if getErrorCode(err) == "NoSuchKey" {
+		reader, err := s.openObject(ctx, key, 0)
+		if current = reader.firstReply; errors.Is(err, fs.ErrNotExist) {
 			return compareContent(nil, previous, content)
 		} else if err != nil {
 			return false, err
 		}
-		return compareContent(current.Body, previous, content)
+		return compareContent(reader, previous, content)
 	}
 	put := func(options ...func(*s3.Options)) error {
 		input.Body = bytes.NewReader(content)
@@ -262,6 +263,9 @@ func (s *S3) List(ctx context.Context, directory string, visit func(string, int6
 	}
 	for pages := s3.NewListObjectsV2Paginator(clients.api, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
+		if err == nil {
+			err = checkListingPage(page)
+		}
 		if err != nil {
 			return s.describeError("list", directory+"/", err)
 		}
@@ -270,6 +274,17 @@ func (s *S3) List(ctx context.Context, directory string, visit func(string, int6
 				visit(strings.TrimPrefix(key, s.prefix), aws.ToInt64(object.Size))
 			}
 		}
+	}
+	return nil
+}
+
+// checkListingPage returns an error unless page either ends its listing or continues it. The SDK takes any other page for the last.
+func checkListingPage(page *s3.ListObjectsV2Output) error {
+	switch {
+	case page.IsTruncated == nil:
+		return errors.New("the reply is not a listing, since it has no IsTruncated")
+	case *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "":
+		return errors.New("the listing is truncated and has no NextContinuationToken; the server must support ListObjectsV2")
 	}
 	return nil
 }

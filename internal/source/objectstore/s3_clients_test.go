@@ -14,7 +14,7 @@ import (
 
 func TestS3TrustsTheConfiguredCertificateBundle(t *testing.T) {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(writer, "<ListBucketResult></ListBucketResult>")
+		fmt.Fprint(writer, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 	}))
 	defer server.Close()
 	path := filepath.Join(t.TempDir(), "bundle.pem")

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"slices"
@@ -60,10 +61,17 @@ func getErrorCode(err error) string {
 	return ""
 }
 
-// describeReply replaces an error of the SDK that has an error reply with a *ReplyError.
+// contentErrors are what callers take for a statement about an object: that it ends, is absent, or may not be listed.
+var contentErrors = []error{io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, fs.ErrPermission}
+
+// describeReply replaces an error of the SDK that has an error reply with a *ReplyError. Any other failure, such as
+// a lost connection or an absent file of credentials, says nothing about an object, so it matches none of contentErrors.
 func (s *S3) describeReply(err error) error {
 	if response, code := getResponse(err), getErrorCode(err); response != nil && (code != "" || response.StatusCode >= http.StatusMultipleChoices) {
 		return &ReplyError{Response: response.Response, Code: code, isGoogle: s.isGoogle}
+	}
+	if slices.ContainsFunc(contentErrors, func(target error) bool { return errors.Is(err, target) }) {
+		return errors.New(err.Error())
 	}
 	return err
 }

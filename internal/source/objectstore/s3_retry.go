@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"io"
 	"math"
 	"net/http"
 	"regexp"
@@ -79,7 +80,7 @@ func (p *retryPolicy) configureClient(options *s3.Options) {
 		options.Backoff = retry.BackoffDelayerFunc(func(attempt int, _ error) (time.Duration, error) {
 			return httpclient.ComputeBackoff(attempt + 2), nil
 		})
-		options.Retryables = append(options.Retryables, retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusTooManyRequests: {}}})
+		options.Retryables = append(options.Retryables, retry.IsErrorRetryableFunc(classifyTransientError))
 	})
 	options.EndpointResolverV2 = p
 	options.APIOptions = append(options.APIOptions, func(stack *middleware.Stack) error {
@@ -88,6 +89,23 @@ func (p *retryPolicy) configureClient(options *s3.Options) {
 		}
 		return stack.Finalize.Insert(middleware.FinalizeMiddlewareFunc("ClassifyAttempt", p.classifyAttempt), "Retry", middleware.After)
 	})
+}
+
+// classifyTransientError adds to the errors that the SDK repeats: a connection that ends or stalls inside a reply
+// that the SDK parses, such as a listing, and the statuses of throttling, of a timeout and of a CDN's failures.
+func classifyTransientError(err error) aws.Ternary {
+	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, httpclient.ErrStalled) {
+		return aws.TrueTernary
+	}
+	if response := getResponse(err); response != nil && isTransientStatus(response.StatusCode) {
+		return aws.TrueTernary
+	}
+	return aws.UnknownTernary
+}
+
+func isTransientStatus(statusCode int) bool {
+	const firstCDNStatusCode = 520
+	return statusCode == http.StatusRequestTimeout || statusCode == http.StatusTooManyRequests || statusCode >= firstCDNStatusCode
 }
 
 func startRequest(ctx context.Context, input middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
@@ -124,10 +142,12 @@ func (p *retryPolicy) classifyAttempt(ctx context.Context, input middleware.Fina
 
 // isExhausted reports whether a request whose attempt has failed with err may no longer be repeated.
 func (p *retryPolicy) isExhausted(state *requestState, err error) bool {
-	if errors.Is(err, httpclient.ErrStalled) && p.timeout < p.stallTimeout { // Another stall would far exceed the timeout.
-		return true
-	}
-	return time.Since(state.failingSince) >= p.timeout
+	return isFinalStall(err, p.timeout, p.stallTimeout) || time.Since(state.failingSince) >= p.timeout
+}
+
+// isFinalStall reports whether err is a stall, and another one would far exceed retryTimeout.
+func isFinalStall(err error, retryTimeout, stallTimeout time.Duration) bool {
+	return errors.Is(err, httpclient.ErrStalled) && retryTimeout < stallTimeout
 }
 
 // ResolveEndpoint implements s3.EndpointResolverV2 with the present region.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -150,7 +151,7 @@ func (f s3Fixture) testLostConnection(t *testing.T) {
 		}
 		reply := httptest.NewRecorder()
 		forward.ServeHTTP(reply, request)
-		writer.Header()["Etag"], writer.Header()["Content-Length"] = reply.Header()["Etag"], reply.Header()["Content-Length"]
+		maps.Copy(writer.Header(), reply.Header())
 		writer.WriteHeader(reply.Code)
 		_, _ = io.CopyN(writer, reply.Body, 300) // The server closes the connection after a short body.
 		return true
