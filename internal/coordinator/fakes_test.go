@@ -199,12 +199,20 @@ func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreComma
 		}
 	}
 	removals := command.Requests.Removals
-	for _, ledgers := range slices.Concat(removals.Delete, removals.SetAside, removals.Foreign) {
-		delete(s.receipts, ledgers)
-		s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Removed: ledgers})
+	for _, id := range slices.Concat(removals.Delete, removals.SetAside, removals.Foreign) {
+		if s.holdsSegment(id) {
+			delete(s.receipts, id.Range)
+			s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Removed: id.Range})
+		}
 	}
 	s.isDrained = command.State.Drained
 	return nil
+}
+
+// holdsSegment requires the mutex.
+func (s *fakeStore) holdsSegment(id chain.SegmentID) bool {
+	receipt := s.receipts[id.Range]
+	return receipt != nil && receipt.GetSegmentID() == id
 }
 
 // applySegmentChecks requires the mutex.
@@ -215,7 +223,9 @@ func (s *fakeStore) applySegmentChecks(command *protocol.StoreCommand) {
 	for _, id := range command.State.Stitched {
 		s.marks[id] = true
 	}
-	s.foreign = append(s.foreign, command.Requests.Removals.Foreign...)
+	for _, id := range command.Requests.Removals.Foreign {
+		s.foreign = append(s.foreign, id.Range)
+	}
 	for _, query := range command.Requests.Reads.Ledgers {
 		if receipt := s.receipts[query.Segment.Range]; receipt != nil && receipt.GetSegmentID() == query.Segment {
 			last := receipt.GetRunningDigest()
@@ -225,8 +235,8 @@ func (s *fakeStore) applySegmentChecks(command *protocol.StoreCommand) {
 			})
 		}
 	}
-	for _, ledgers := range command.Requests.Reads.Verify {
-		s.pending.Reads.Verified = append(s.pending.Reads.Verified, protocol.Verification{Range: ledgers, IsIntact: s.receipts[ledgers] != nil})
+	for _, id := range command.Requests.Reads.Verify {
+		s.pending.Reads.Verified = append(s.pending.Reads.Verified, protocol.Verification{Segment: id, IsIntact: s.holdsSegment(id)})
 	}
 }
 

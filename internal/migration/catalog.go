@@ -77,9 +77,9 @@ type legacyMetadata struct {
 	RemovedMirrors    []string
 }
 
-func hasCatalog(fileSystem vfs.FS, path string) bool {
-	names, _ := fileSystem.List(filepath.Join(path, catalogDirectory)) // usually absent
-	return slices.Contains(names, catalogFileName)
+func hasCatalog(fileSystem vfs.FS, path string) (bool, error) {
+	names, err := vfs.ListIfExists(fileSystem, filepath.Join(path, catalogDirectory))
+	return slices.Contains(names, catalogFileName), err
 }
 
 // readCatalog treats a damaged catalog as an empty one, as the earlier releases did: the stores have every reported watermark.

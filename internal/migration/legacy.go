@@ -84,8 +84,10 @@ func readLegacyDirectory(fileSystem vfs.FS, path string) (*legacyDirectory, erro
 		return nil, nil
 	}
 	isStore := hasLegacyIdentity || hasLegacyRecord
-	if !isStore && !hasCatalog(fileSystem, path) {
-		return nil, nil
+	if !isStore {
+		if isCoordinator, err := hasCatalog(fileSystem, path); !isCoordinator {
+			return nil, err
+		}
 	}
 	if identityError != nil {
 		return nil, fmt.Errorf("%w; delete that file, and it is restored from the other members", identityError)

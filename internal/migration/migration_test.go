@@ -80,7 +80,9 @@ func readFiles(t *testing.T, directory string) map[string]string {
 // copyToMemory returns a file system with the directory at path. It has an empty catalog, since that is read from the real path.
 func copyToMemory(t *testing.T, path string) *memfs.FS {
 	fileSystem, files := memfs.New(), readFiles(t, path)
-	if hasCatalog(vfs.OS{}, path) {
+	isCoordinator, err := hasCatalog(vfs.OS{}, path)
+	require.NoError(t, err)
+	if isCoordinator {
 		files[filepath.Join(path, catalogDirectory, catalogFileName)] = ""
 	}
 	for path, content := range files {

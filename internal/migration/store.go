@@ -53,11 +53,15 @@ func (d *legacyDirectory) writeReceivedIDs() error {
 	if d.record.NodeID != "" {
 		return nil
 	}
+	files, err := segmentstore.ListSegmentFiles(d.fileSystem, d.path)
+	if err != nil {
+		return err
+	}
 	var ids []chain.SegmentID
-	for _, file := range segmentstore.ListSegmentFiles(d.fileSystem, d.path) {
+	for _, file := range files {
 		ids = append(ids, chain.SegmentID{Range: file.Range, Digest: file.Digest})
 	}
-	err := statefile.WriteSegmentIDs(d.fileSystem, d.path, statefile.ReceivedFileName, d.owner.NodeID, ids)
+	err = statefile.WriteSegmentIDs(d.fileSystem, d.path, statefile.ReceivedFileName, d.owner.NodeID, ids)
 	if vfs.IsDiskFull(err) {
 		return nil // The store must still serve. Its unstitched segments are then proven or replayed again.
 	}

@@ -51,8 +51,10 @@ func newObjectCluster(t *testing.T, statedBytes int64) *objectCluster {
 	return c
 }
 
+// uploadReplica uploads before the watermark passes, since a store would afterwards refuse a wrong object.
 func (c *objectCluster) uploadReplica(s *testStore, object []byte) {
-	require.NoError(c.t, c.client.UploadObject(c.t.Context(), s.Address, c.id.String(), bytes.NewReader(object), int64(len(object)), nil))
+	defer c.watermark.Store(c.watermark.Swap(0))
+	require.NoError(c.t, s.uploadObject(c.id, object))
 	require.NoError(c.t, s.upload(c.segment))
 }
 

@@ -435,8 +435,16 @@ func (s *testStore) requestCopies(requests ...protocol.CopyRequest) {
 	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Copies: protocol.CopyRequests{Start: requests}}})
 }
 
-func newDeleteCommand(ranges []chain.Range) *protocol.StoreCommand {
-	return &protocol.StoreCommand{Requests: protocol.StoreRequests{Removals: protocol.RemovalRequests{Delete: ranges}}}
+func listSegmentIDs(t testing.TB, source *segmenttest.Chain, ranges ...chain.Range) (ids []chain.SegmentID) {
+	for _, ledgers := range ranges {
+		ids = append(ids, source.OpenSegment(t, ledgers).Info().Receipt.GetSegmentID())
+	}
+	return ids
+}
+
+func newDeleteCommand(t testing.TB, source *segmenttest.Chain, ranges ...chain.Range) *protocol.StoreCommand {
+	removals := protocol.RemovalRequests{Delete: listSegmentIDs(t, source, ranges...)}
+	return &protocol.StoreCommand{Requests: protocol.StoreRequests{Removals: removals}}
 }
 
 func (s *testStore) applyState(state protocol.StoreState) {

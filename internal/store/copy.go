@@ -52,6 +52,18 @@ func (q *copyQueue) addTask(ledgers chain.Range, task *copyTask) bool {
 	return true
 }
 
+// containsLedger reports whether the range of a task contains ledger.
+func (q *copyQueue) containsLedger(ledger chain.Sequence) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for ledgers := range q.tasks {
+		if ledgers.Contains(ledger) {
+			return true
+		}
+	}
+	return false
+}
+
 // cancelTask ends the copy of ledgers without a result.
 func (q *copyQueue) cancelTask(ledgers chain.Range) {
 	q.mutex.Lock()

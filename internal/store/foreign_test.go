@@ -73,7 +73,7 @@ func testFilesOfAnotherChainAreNeverDeleted(t *testing.T) {
 	foundName, shortName := s.writeSegmentFile("found/segments", other, segmentSize.Range(0)), s.writeSegmentFile("segments", other, short)
 	s.writeSegmentFile("found/segments", source, chain.Range{First: 64, Last: 70})
 	s = s.cluster.startStore(s.options)
-	s.apply(newDeleteCommand([]chain.Range{short}))
+	s.apply(newDeleteCommand(t, other, short))
 	s.reportReplicatedUntil(127, "found/ is empty", func() bool { return !s.hasFile("segments", shortName) && len(s.listFiles("found/segments")) == 0 })
 	if !s.hasFile("foreign", foundName) || !s.hasFile("foreign", shortName) || len(s.listFiles("foreign")) != 2 {
 		t.Fatalf("expected exactly %s and %s in foreign/", foundName, shortName)

@@ -39,7 +39,7 @@ func (s *server) startMaintenance() {
 	s.background.Go(func() { s.reader.MaintainShard(s.ctx, s.logger) })
 	// A pass over the segments may take hours, so the cheap checks do not wait for it.
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
-		segments.ReconcileDirectory(s.ctx, s.replicas.getReplicatedLedger)
+		segments.ReconcileDirectory(s.ctx, s.isSegmentAwaited)
 		s.buckets.Cache.EvictIdle(bucketserver.IdleTimeout)
 	})
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
@@ -50,6 +50,12 @@ func (s *server) startMaintenance() {
 		segments.ScrubSegments(s.ctx, sink)
 		s.metrics.scrubPasses.Inc()
 	})
+}
+
+// isSegmentAwaited reports whether a segment with ledger may still arrive: from a copy, however long that takes, or
+// because the node lacks a replica, so that the segment may return or be proven again.
+func (s *server) isSegmentAwaited(ledger chain.Sequence) bool {
+	return ledger > s.replicas.getReplicatedLedger() || s.copies.containsLedger(ledger)
 }
 
 // startMigrations upgrades, in the background, what earlier releases have stored.

@@ -105,8 +105,8 @@ func TestStoreObeysNoSupersededLeader(t *testing.T) {
 }
 
 func testStoreObeysNoSupersededLeader(t *testing.T) {
-	ledgers := segmentSize.Range(0)
-	s := startStitchedStore(t, newChain(t, 1), ledgers)
+	source, ledgers := newChain(t, 1), segmentSize.Range(0)
+	s := startStitchedStore(t, source, ledgers)
 	requireIgnored := func(command *protocol.StoreCommand) {
 		t.Helper()
 		previous := s.getView()
@@ -118,17 +118,17 @@ func testStoreObeysNoSupersededLeader(t *testing.T) {
 	s.waitForRecord()
 	requireIgnored(&protocol.StoreCommand{
 		Epoch:    5,
-		Requests: protocol.StoreRequests{Removals: protocol.RemovalRequests{Delete: []chain.Range{ledgers}}},
+		Requests: protocol.StoreRequests{Removals: protocol.RemovalRequests{Delete: listSegmentIDs(t, source, ledgers)}},
 	})
 
 	// After a restart the store cannot tell which epoch is the latest until it hears the consensus.
 	s.stop()
 	s.cluster.cutsOffNewStores.Store(true)
 	s = s.cluster.startStore(s.options)
-	requireIgnored(newDeleteCommand([]chain.Range{ledgers}))
+	requireIgnored(newDeleteCommand(t, source, ledgers))
 	s.member.isCutOff.Store(false)
 	s.waitForRecord()
-	s.send(newDeleteCommand([]chain.Range{ledgers}))
+	s.send(newDeleteCommand(t, source, ledgers))
 	s.waitForSegments()
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -185,4 +186,30 @@ func testGzipObjectOfFormat2IsServedAsItIs(t *testing.T) {
 			t.Fatalf("expected the stored file of %d bytes, actual %d bytes, error %v", len(expected), len(actual), err)
 		}
 	}
+}
+
+func TestObjectStaysForAsLongAsItsSegmentIsCopied(t *testing.T) {
+	runInBubble(t, testObjectStaysForAsLongAsItsSegmentIsCopied)
+}
+
+func testObjectStaysForAsLongAsItsSegmentIsCopied(t *testing.T) {
+	const orphanTimeout = 11 * time.Minute
+	s, ledgers := newCluster(t).startStore(newMemoryOptions("store")), segmentSize.Range(0)
+	id := segment.ObjectID{Checkpoint: ledgers.Last}
+	require.NoError(t, s.uploadObject(id, forgeObject(t, id)))
+	silent := s.cluster.startHost("silent")
+	silent.setPaused(true)
+	sources := slices.Repeat([]protocol.Member{{Name: "silent", Address: silent.listener.Addr().String()}}, 2000)
+	s.requestCopies(protocol.CopyRequest{Range: ledgers, Sources: sources})
+	countObjectsAfterTimeout := func() int {
+		deadline := time.Now().Add(orphanTimeout)
+		// Each command states the replicated ledger anew.
+		for ; time.Now().Before(deadline); time.Sleep(protocol.HeartbeatInterval / 2) {
+			s.sendState(protocol.StoreState{Replicated: ledgers.Last})
+		}
+		return len(s.listFiles("objects"))
+	}
+	require.Equal(t, 1, countObjectsAfterTimeout(), "objects during the copy")
+	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Copies: protocol.CopyRequests{Cancel: []chain.Range{ledgers}}}})
+	require.Zero(t, countObjectsAfterTimeout(), "objects after the copy")
 }

@@ -92,7 +92,8 @@ func (s *server) openSegments(identity protocol.Identity) error {
 
 // countSegmentBytes returns the size of the segment files, which need not be open.
 func (s *server) countSegmentBytes() (segmentBytes uint64) {
-	for _, file := range segmentstore.ListSegmentFiles(s.options.FS, s.options.Directory) {
+	files, _ := segmentstore.ListSegmentFiles(s.options.FS, s.options.Directory) // Files that cannot be listed are no copies.
+	for _, file := range files {
 		segmentBytes += uint64(file.SizeBytes)
 	}
 	return segmentBytes

@@ -50,7 +50,7 @@ func runUntilPowerLoss(t *testing.T, c *testCluster, fileSystem *memfs.FS, sourc
 		}
 		confirmed.segments = append(slices.DeleteFunc(confirmed.segments, func(held chain.Range) bool {
 			if ledgers.Covers(held) {
-				command.Requests.Removals.Delete = append(command.Requests.Removals.Delete, held)
+				command.Requests.Removals.Delete = append(command.Requests.Removals.Delete, listSegmentIDs(t, source, held)...)
 			}
 			return ledgers.Covers(held)
 		}), ledgers)

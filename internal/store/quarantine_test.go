@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/wire/protocol"
 )
@@ -38,7 +37,7 @@ func testQuarantinedFileOutlastsAnUnmarkedSegmentOfAPeer(t *testing.T) {
 	if s.reportReplicatedUntil(0, "several checks of the file", func() bool { return openCount.Load() > 12 || isDeleted() }); isDeleted() {
 		t.Fatal("the only copy of the stitched content is deleted")
 	}
-	peer.apply(newDeleteCommand([]chain.Range{ledgers}))
+	peer.apply(newDeleteCommand(t, newOtherChain(t, 1), ledgers))
 	peer.waitForSegments()
 	peer.uploadRanges(source, ledgers)
 	peer.stitch(source, ledgers)

@@ -329,7 +329,7 @@ func TestReadsContinueWhileSegmentsAreSuperseded(t *testing.T) {
 	}
 	for range 20 {
 		s.uploadRanges(source, full...)
-		s.send(newDeleteCommand(shorts))
+		s.send(newDeleteCommand(t, source, shorts...))
 		s.waitForSegments(full...)
 		full, shorts = shorts, full
 	}

@@ -141,7 +141,8 @@ func (s *server) newReader(leader *transport.LeaderClient) *reader.Reader {
 func (s *server) createServers(leader *transport.LeaderClient) {
 	options := &s.options
 	s.transfers = &transferServer{
-		segments: s.segments, credits: s.credits, client: s.client, metrics: s.metrics, handlePutError: s.handlePutError,
+		ctx: s.ctx, member: s.member, segments: s.segments, credits: s.credits,
+		client: s.client, metrics: s.metrics, handlePutError: s.handlePutError,
 	}
 	s.buckets = bucketserver.New(bucketserver.Options{
 		Context: s.ctx, Logger: s.logger, Address: options.Address,

@@ -125,15 +125,15 @@ func (s *session) updateCopies(ctx context.Context, segments *segmentstore.Store
 }
 
 func (s *session) removeSegments(segments *segmentstore.Store, requests protocol.RemovalRequests) {
-	for _, ledgers := range requests.Delete {
-		segments.Delete(ledgers)
+	for _, id := range requests.Delete {
+		segments.Delete(id)
 	}
-	for _, ledgers := range requests.SetAside {
-		segments.SetAside(ledgers)
+	for _, id := range requests.SetAside {
+		segments.SetAside(id)
 		s.found.isStale.Store(true)
 	}
-	for _, ledgers := range requests.Foreign {
-		segments.RemoveForeign(ledgers)
+	for _, id := range requests.Foreign {
+		segments.RemoveForeign(id)
 	}
 	if len(requests.Foreign) > 0 {
 		segments.Foreign.ReportFiles()

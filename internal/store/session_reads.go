@@ -42,9 +42,9 @@ func (s *session) startReads(ctx context.Context, segments *segmentstore.Store, 
 			}
 		})
 	}
-	for _, ledgers := range requests.Verify {
+	for _, id := range requests.Verify {
 		s.background.Go(func() {
-			verification := protocol.Verification{Range: ledgers, IsIntact: segments.VerifySegment(ctx, ledgers) == nil}
+			verification := protocol.Verification{Segment: id, IsIntact: segments.VerifySegment(ctx, id) == nil}
 			s.addReadResult(func(results *protocol.ReadResults) { results.Verified = append(results.Verified, verification) })
 		})
 	}

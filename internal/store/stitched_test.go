@@ -26,9 +26,7 @@ func newOtherChain(t testing.TB, segmentCount int) *segmenttest.Chain {
 func (s *testStore) stitch(source *segmenttest.Chain, ranges ...chain.Range) {
 	t, last := s.cluster.t, ranges[len(ranges)-1].Last
 	command := &protocol.StoreCommand{State: protocol.StoreState{Digests: computeDigests(source)[:(last + 1).CheckpointIndex()]}}
-	for _, ledgers := range ranges {
-		command.State.Stitched = append(command.State.Stitched, source.OpenSegment(t, ledgers).Info().Receipt.GetSegmentID())
-	}
+	command.State.Stitched = listSegmentIDs(t, source, ranges...)
 	s.apply(command)
 	s.cluster.commitWatermark(newWatermark(source, last))
 	s.waitForRecord()
@@ -114,11 +112,12 @@ func TestVerificationFindsUnreadDamage(t *testing.T) {
 
 func testVerificationFindsUnreadDamage(t *testing.T) {
 	ranges := []chain.Range{segmentSize.Range(0), segmentSize.Range(1)}
-	s := startStitchedStore(t, newChain(t, 2), ranges...)
+	source := newChain(t, 2)
+	s := startStitchedStore(t, source, ranges...)
 	flipBit(t, s.options.FS, s.listFiles("segments")[0], 100)
-	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Reads: protocol.ReadRequests{Verify: ranges}}})
+	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Reads: protocol.ReadRequests{Verify: listSegmentIDs(t, source, ranges...)}}})
 	for _, result := range s.waitForView("both are verified", func(view *sessionView) bool { return len(view.verified) == 2 }).verified {
-		if result.IsIntact != (result.Range == ranges[1]) {
+		if result.IsIntact != (result.Segment.Range == ranges[1]) {
 			t.Errorf("expected only segment %s to be intact, actual %+v", ranges[1], result)
 		}
 	}

@@ -107,7 +107,7 @@ func testInventoryAfterRestart(t *testing.T) {
 	short := chain.Range{First: 130, Last: 140}
 	s.uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1), short, segmentSize.Range(3), segmentSize.Range(4), segmentSize.Range(5))
 	s.waitForView("every upload is reported", func(view *sessionView) bool { return len(view.receipts) == 6 })
-	s.send(newDeleteCommand([]chain.Range{segmentSize.Range(5), {First: 130, Last: 131}}))
+	s.send(newDeleteCommand(t, source, segmentSize.Range(5), chain.Range{First: 130, Last: 131}))
 	s.waitForSegments(segmentSize.Range(0), segmentSize.Range(1), short, segmentSize.Range(3), segmentSize.Range(4))
 	s.stitch(source, segmentSize.Range(0), segmentSize.Range(1), segmentSize.Range(3), segmentSize.Range(4))
 	s.stop()

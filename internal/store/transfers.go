@@ -19,6 +19,8 @@ import (
 
 // transferServer moves whole segments and objects: the uploads of workers, and the copies between stores in both directions.
 type transferServer struct {
+	ctx      context.Context // ends when the store stops
+	member   *membership
 	segments *segmentstore.Future
 	credits  *credit.Pool
 	client   *storeclient.Client
@@ -46,12 +48,16 @@ func (t *transferServer) handleUpload(request *http.Request, body io.Reader) err
 	if err != nil {
 		return err
 	}
-	return t.putSegment(segments, originUpload, body, request.ContentLength)
+	mayBeSettled := t.member.startSettledRead(request.Context())
+	return t.putSegment(originUpload, body, request.ContentLength, func(content io.Reader, sizeBytes int64) error {
+		// A proof that outlasts the worker's timeout continues, so that the next attempt finds the segment.
+		return segments.PutUntrusted(t.ctx, content, sizeBytes, mayBeSettled)
+	})
 }
 
-func (t *transferServer) putSegment(segments *segmentstore.Store, origin string, content io.Reader, sizeBytes int64) error {
+func (t *transferServer) putSegment(origin string, content io.Reader, sizeBytes int64, put func(io.Reader, int64) error) error {
 	start := time.Now()
-	err := t.metrics.waits.measure(content, func(content io.Reader) error { return segments.Put(content, sizeBytes) })
+	err := t.metrics.waits.measure(content, func(content io.Reader) error { return put(content, sizeBytes) })
 	t.metrics.recordPut(origin, sizeBytes, time.Since(start), err)
 	return t.handlePutError(err)
 }
@@ -106,7 +112,7 @@ func (t *transferServer) copySegment(ctx context.Context, segments *segmentstore
 		}
 		if err = t.copyObjects(ctx, segments, source.Address, request.Range); err == nil {
 			err = t.client.FetchSegment(ctx, source.Address, request.Range, func(content io.Reader, sizeBytes int64) error {
-				return t.putSegment(segments, originCopy, content, sizeBytes)
+				return t.putSegment(originCopy, content, sizeBytes, segments.Put)
 			})
 		}
 		if err == nil {

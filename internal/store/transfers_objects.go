@@ -50,7 +50,12 @@ func (t *transferServer) handleObjectUpload(request *http.Request, body io.Reade
 	if err != nil {
 		return err
 	}
-	return t.handlePutError(parsed.segments.Objects.PutTrustedObject(parsed.id, parsed.number, parsed.number+request.ContentLength, body))
+	put := parsed.segments.Objects.PutTrustedObject
+	// A later copy of the segment from another store would adopt the object without a proof.
+	if mayBeSettled := t.member.startSettledRead(request.Context()); mayBeSettled(parsed.id.Checkpoint) {
+		put = parsed.segments.Objects.PutUntrustedObject
+	}
+	return t.handlePutError(put(parsed.id, parsed.number, parsed.number+request.ContentLength, body))
 }
 
 func (t *transferServer) handleObject(response http.ResponseWriter, request *http.Request) error {

@@ -86,14 +86,14 @@ func (n *testNode) step() {
 	for _, action := range n.pending {
 		switch {
 		case action.Kind == Verify:
-			n.EndVerification(n.now, action.Store, action.Range, true)
+			n.EndVerification(n.now, action.Store, action.GetSegmentID(), true)
 		case action.Kind == Copy && action.Store == n.failing:
 			n.attemptCount++
 			n.EndCopy(n.now, action.Store, action.Range)
 		case action.Kind == Copy && action.Store.isCopying(action.Range):
 			n.copyCount++
 			receivers[action.Store] = true
-			n.AddCopy(n.now, action.Store, action.Range, nil)
+			n.AddCopy(n.now, action.Store, action.Range, &chain.Receipt{Range: action.Range})
 		}
 	}
 	n.maxReceiverCount = max(n.maxReceiverCount, len(receivers))

@@ -28,8 +28,14 @@ func (t *Table) SetReported(ledger chain.Sequence) {
 }
 
 // EndVerification records the result of a Verify action.
-func (t *Table) EndVerification(now time.Time, store *Store, ledgers chain.Range, isIntact bool) {
+func (t *Table) EndVerification(now time.Time, store *Store, id chain.SegmentID, isIntact bool) {
+	ledgers := id.Range
 	if !store.isVerifying(ledgers) {
+		return
+	}
+	segment := t.GetSegment(ledgers) // RemoveCopy has not ended the verification
+	// A late result for content that the store has lost since must not justify a deletion.
+	if segment.Receipt.GetSegmentID() != id {
 		return
 	}
 	if !isIntact {
@@ -37,7 +43,6 @@ func (t *Table) EndVerification(now time.Time, store *Store, ledgers chain.Range
 		return
 	}
 	delete(store.verifications, ledgers)
-	segment := t.GetSegment(ledgers) // RemoveCopy has not ended the verification
 	segment.verifiers = append(segment.verifiers, store)
 	index := t.size.Index(ledgers.First)
 	for _, other := range t.getSegments(index) { // A chain of short segments is verified as a whole.
@@ -96,7 +101,7 @@ func (p *planner) verifyCopies(keeperCount int, segments ...*Segment) bool {
 		}) {
 			for _, store := range missing {
 				store.verifications[segment.Range] = time.Time{}
-				p.verifications = append(p.verifications, Action{Kind: Verify, Store: store, Range: segment.Range})
+				p.verifications = append(p.verifications, newContentAction(Verify, store, segment.Receipt.GetSegmentID()))
 			}
 		}
 	}
@@ -157,7 +162,7 @@ func (p *planner) deleteSurplus(segment *Segment) bool {
 		return false
 	}
 	for _, store := range keepers[p.replicas:] {
-		p.DeleteCopy(store, segment.Range)
+		p.DeleteCopy(store, segment.Receipt.GetSegmentID())
 	}
 	return true
 }

@@ -12,14 +12,14 @@ func TestSurplusCopyStaysUntilTheOtherIsVerified(t *testing.T) {
 	table.SetReplicas(1)
 	now := startTime
 	requireActions(t, table.Plan(now, 0), "verify 256..511 store-0")
-	table.EndVerification(now, stores[0], fullRange, false)
+	table.EndVerification(now, stores[0], chain.SegmentID{Range: fullRange}, false)
 	requireActions(t, table.Plan(now, 0))
 	now = now.Add(verificationBackoff)
 	requireActions(t, table.Plan(now, 0), "verify 256..511 store-0")
-	table.EndVerification(now, stores[0], fullRange, true)
+	table.EndVerification(now, stores[0], chain.SegmentID{Range: fullRange}, true)
 	now = now.Add(2 * verificationLifetime)
 	requireActions(t, table.Plan(now, 0), "verify 256..511 store-0")
-	table.EndVerification(now, stores[0], fullRange, true)
+	table.EndVerification(now, stores[0], chain.SegmentID{Range: fullRange}, true)
 	requireActions(t, table.Plan(now, 0), "delete 256..511 store-1")
 }
 
@@ -33,9 +33,9 @@ func TestReportedShortSegmentStaysUntilClientsCanReadItsVerifiedReplacement(t *t
 	requireActions(t, table.Plan(startTime, 511))
 	table.SetReported(511)
 	requireActions(t, table.Plan(startTime, 511), "verify 256..511 store-0", "verify 256..511 store-1")
-	table.EndVerification(startTime, stores[0], fullRange, true)
+	table.EndVerification(startTime, stores[0], chain.SegmentID{Range: fullRange}, true)
 	requireActions(t, table.Plan(startTime, 511))
-	table.EndVerification(startTime, stores[1], fullRange, true)
+	table.EndVerification(startTime, stores[1], chain.SegmentID{Range: fullRange}, true)
 	requireActions(t, table.Plan(startTime, 511), "delete 256..300 store-0", "delete 256..300 store-1")
 }
 
@@ -71,4 +71,16 @@ func TestInaccessibleStoreTakesOverNoCopy(t *testing.T) {
 			t.Fatalf("isInaccessible and IsDispensable are both %v", isInaccessible)
 		}
 	}
+}
+
+func TestVerificationOfOtherContentJustifiesNoDeletion(t *testing.T) {
+	table, stores := newTestTable(2)
+	table.SetReplicas(1)
+	addCopies(table, fullRange, stores[0], stores[1])
+	actions := table.Plan(startTime, 0)
+	requireActions(t, actions, "verify 256..511 store-0")
+	table.EndVerification(startTime, stores[0], chain.SegmentID{Range: fullRange, Digest: 1}, true)
+	requireActions(t, table.Plan(startTime, 0))
+	table.EndVerification(startTime, stores[0], actions[0].GetSegmentID(), true)
+	requireActions(t, table.Plan(startTime, 0), "delete 256..511 store-1")
 }

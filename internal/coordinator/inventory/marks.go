@@ -63,7 +63,7 @@ func (t *Table) SetAsideUnknown(index int, stitched chain.Sequence) (removed []c
 			removed = append(removed, segment.Range)
 			for _, store := range slices.Clone(segment.holders) {
 				t.RemoveCopy(store, segment.Range)
-				t.deletions = append(t.deletions, Action{Kind: SetAside, Store: store, Range: segment.Range})
+				t.deletions = append(t.deletions, newContentAction(SetAside, store, segment.Receipt.GetSegmentID()))
 			}
 		}
 	}

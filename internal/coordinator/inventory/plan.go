@@ -36,6 +36,17 @@ type Action struct {
 	Store   *Store
 	Range   chain.Range
 	Sources []protocol.Member // of a Copy
+	// Digest is that of the chain.SegmentID, for a Delete, a SetAside and a Verify.
+	Digest uint64
+}
+
+func newContentAction(kind ActionKind, store *Store, id chain.SegmentID) Action {
+	return Action{Kind: kind, Store: store, Range: id.Range, Digest: id.Digest}
+}
+
+// GetSegmentID returns the content that a Delete, a SetAside or a Verify concerns.
+func (a *Action) GetSegmentID() chain.SegmentID {
+	return chain.SegmentID{Range: a.Range, Digest: a.Digest}
 }
 
 // Plan returns the next cancellations, deletions, copies and verifications. A copy is deleted only when

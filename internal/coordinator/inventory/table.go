@@ -268,7 +268,7 @@ func (t *Table) ClearStore(store *Store) {
 	}
 }
 
-// AddCopy records that store holds the segment of ledgers. receipt may be nil.
+// AddCopy records that store holds the segment of ledgers.
 // It returns false, and records nothing, if the table has another receipt for
 // the same range.
 func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receipt *chain.Receipt) bool {
@@ -278,7 +278,7 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	}
 	offset, found := t.findSegment(ledgers)
 	if !found {
-		added := &Segment{Range: ledgers, addedTime: now}
+		added := &Segment{Range: ledgers, Receipt: receipt, addedTime: now}
 		t.ranges[index] = slices.Insert(t.ranges[index], offset, added)
 		if t.size.IsFull(ledgers) {
 			added.load = 1
@@ -287,9 +287,7 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 		}
 	}
 	segment := t.ranges[index][offset]
-	if segment.Receipt == nil {
-		segment.Receipt = receipt
-	} else if receipt != nil && !segment.Receipt.Equal(receipt) {
+	if !segment.Receipt.Equal(receipt) {
 		return false
 	}
 	_, isCopied := store.copies[ledgers]
@@ -353,10 +351,10 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 	t.markChanged(index)
 }
 
-// DeleteCopy removes a copy and queues its deletion for the next Plan.
-func (t *Table) DeleteCopy(store *Store, ledgers chain.Range) {
-	t.RemoveCopy(store, ledgers)
-	t.deletions = append(t.deletions, Action{Kind: Delete, Store: store, Range: ledgers})
+// DeleteCopy removes the copy that store has of the range of id, and queues the deletion of that content for the next Plan.
+func (t *Table) DeleteCopy(store *Store, id chain.SegmentID) {
+	t.RemoveCopy(store, id.Range)
+	t.deletions = append(t.deletions, newContentAction(Delete, store, id))
 }
 
 // DeleteSegment removes every copy of a segment and queues their deletion. A
@@ -364,7 +362,7 @@ func (t *Table) DeleteCopy(store *Store, ledgers chain.Range) {
 func (t *Table) DeleteSegment(ledgers chain.Range) {
 	if segment := t.GetSegment(ledgers); segment != nil {
 		for _, store := range slices.Clone(segment.holders) {
-			t.DeleteCopy(store, ledgers)
+			t.DeleteCopy(store, segment.Receipt.GetSegmentID())
 		}
 	}
 }

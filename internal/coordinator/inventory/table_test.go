@@ -48,7 +48,7 @@ func requireActions(t *testing.T, actions []Action, expected ...string) {
 func planVerified(table *Table, now time.Time, watermark chain.Sequence) []Action {
 	actions := slices.DeleteFunc(table.Plan(now, watermark), func(action Action) bool {
 		if action.Kind == Verify {
-			table.EndVerification(now, action.Store, action.Range, true)
+			table.EndVerification(now, action.Store, action.GetSegmentID(), true)
 		}
 		return action.Kind == Verify
 	})

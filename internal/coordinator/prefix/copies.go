@@ -12,23 +12,23 @@ import (
 )
 
 // ApplyChanges records the runs of stitched segments that store holds, and its other
-// segments. It returns the ranges of those that belong to another node or chain.
+// segments. It returns those that belong to another node or chain.
 func (p *Prefix) ApplyChanges(
 	now time.Time, store *inventory.Store, held []protocol.HeldRun, changes []protocol.SegmentChange,
-) (foreign []chain.Range) {
+) (foreign []chain.SegmentID) {
 	stitched := p.Stitcher.GetProvenReceipts()
 	for _, run := range held {
 		for offset, digest := range run.Digests {
 			switch index := p.Size.Index(run.First) + offset; {
 			case index >= len(stitched): // not requested
 			case stitched[index].GetSegmentID().Digest != digest:
-				foreign = append(foreign, p.Size.Range(index))
+				foreign = append(foreign, chain.SegmentID{Range: p.Size.Range(index), Digest: digest})
 			default:
 				p.addCopy(now, store, protocol.SegmentChange{Receipt: stitched[index], IsMarked: true, SizeBytes: run.GetSize(offset)})
 			}
 		}
 	}
-	var unmarkedForeign []chain.Range
+	var unmarkedForeign []chain.SegmentID
 	for _, change := range changes {
 		receipt := change.Receipt
 		if receipt == nil {
@@ -37,15 +37,15 @@ func (p *Prefix) ApplyChanges(
 		}
 		switch index := p.Size.Index(receipt.Range.First); {
 		case change.IsMarked && p.isForeignShortSegment(receipt, foreign):
-			foreign = append(foreign, receipt.Range)
+			foreign = append(foreign, receipt.GetSegmentID())
 		case index >= len(stitched) || !p.Size.IsFull(receipt.Range) || stitched[index].Equal(receipt):
 			p.addCopy(now, store, change)
 		case change.IsMarked:
-			foreign = append(foreign, receipt.Range)
+			foreign = append(foreign, receipt.GetSegmentID())
 		case stitched[index].End.HeaderHash != receipt.End.HeaderHash:
-			unmarkedForeign = append(unmarkedForeign, receipt.Range)
+			unmarkedForeign = append(unmarkedForeign, receipt.GetSegmentID())
 		default:
-			p.Table.DeleteCopy(store, receipt.Range)
+			p.Table.DeleteCopy(store, receipt.GetSegmentID())
 			p.ResolveConflict(now, store.Name, receipt.Range)
 		}
 	}
@@ -54,7 +54,7 @@ func (p *Prefix) ApplyChanges(
 
 // isForeignShortSegment reports whether receipt, which its store has marked, is a short segment that contradicts the
 // stitched receipts. Those have no digest within a checkpoint, so it is also true after one of that store's foreignMarks.
-func (p *Prefix) isForeignShortSegment(receipt *chain.Receipt, foreignMarks []chain.Range) bool {
+func (p *Prefix) isForeignShortSegment(receipt *chain.Receipt, foreignMarks []chain.SegmentID) bool {
 	ledgers, stitched := receipt.Range, p.Stitcher.GetProvenReceipts()
 	if p.Size.IsFull(ledgers) {
 		return false
@@ -71,7 +71,7 @@ func (p *Prefix) isForeignShortSegment(receipt *chain.Receipt, foreignMarks []ch
 	if index < len(stitched) && hasOtherDigest(receipt, stitched[index], aligned) {
 		return true
 	}
-	return slices.ContainsFunc(foreignMarks, func(foreign chain.Range) bool { return foreign.Last < ledgers.First })
+	return slices.ContainsFunc(foreignMarks, func(foreign chain.SegmentID) bool { return foreign.Range.Last < ledgers.First })
 }
 
 // hasOtherDigest reports whether receipt contradicts full, the receipt of aligned, at a checkpoint.
@@ -98,7 +98,7 @@ func (p *Prefix) addCopy(now time.Time, store *inventory.Store, change protocol.
 		p.Table.DeleteSegment(receipt.Range)
 	}
 	if isAdded := p.Table.AddCopy(now, store, receipt.Range, receipt); !isAdded {
-		p.Table.DeleteCopy(store, receipt.Range)
+		p.Table.DeleteCopy(store, receipt.GetSegmentID())
 		p.ResolveConflict(now, store.Name, receipt.Range)
 		return
 	}

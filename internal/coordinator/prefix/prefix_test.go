@@ -152,9 +152,10 @@ func TestMarkedShortSegmentOfAnotherChainIsForeign(t *testing.T) {
 		p.addSegments(t, "a", protocol.SegmentChange{Receipt: chaintest.NewReceipt(1, 63)},
 			protocol.SegmentChange{Receipt: chaintest.NewReceipt(64, 127)})
 		changes := []protocol.SegmentChange{{Receipt: chaintest.NewReceipt(1, 10), IsMarked: true}}
-		var expected []chain.Range
+		var expected []chain.SegmentID
 		for _, receipt := range receipts {
-			changes, expected = append(changes, protocol.SegmentChange{Receipt: receipt, IsMarked: true}), append(expected, receipt.Range)
+			changes = append(changes, protocol.SegmentChange{Receipt: receipt, IsMarked: true})
+			expected = append(expected, receipt.GetSegmentID())
 		}
 		if actual := p.ApplyChanges(time.Now(), p.Table.AddStore(protocol.Member{Name: "b"}), nil, changes); !slices.Equal(actual, expected) {
 			t.Errorf("%s: expected the foreign segments %v, actual %v", name, expected, actual)

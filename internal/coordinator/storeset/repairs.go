@@ -29,14 +29,14 @@ func (s *Set) ExecuteRepairs(now time.Time, uploads []chain.Range, isIdle bool) 
 			pending.Copies.Start = slices.DeleteFunc(pending.Copies.Start, isCancelled)
 			pending.Copies.Cancel = append(pending.Copies.Cancel, action.Range)
 		case inventory.Verify:
-			pending.Reads.Verify = append(pending.Reads.Verify, action.Range)
+			pending.Reads.Verify = append(pending.Reads.Verify, action.GetSegmentID())
 		case inventory.SetAside:
-			pending.Removals.SetAside = append(pending.Removals.SetAside, action.Range)
+			pending.Removals.SetAside = append(pending.Removals.SetAside, action.GetSegmentID())
 		case inventory.Delete:
 			if s.prefix.IsReplaceable(action.Range) {
-				pending.Removals.Delete = append(pending.Removals.Delete, action.Range)
+				pending.Removals.Delete = append(pending.Removals.Delete, action.GetSegmentID())
 			} else {
-				pending.Removals.SetAside = append(pending.Removals.SetAside, action.Range)
+				pending.Removals.SetAside = append(pending.Removals.SetAside, action.GetSegmentID())
 			}
 		}
 		session.Wake.Notify()

@@ -163,7 +163,7 @@ func (s *Session) ApplyReport(now time.Time, report *protocol.StoreReport) {
 	s.applySegments(now, report)
 	set.prefix.ApplyLedgerHashes(report.Reads.Ledgers)
 	for _, result := range report.Reads.Verified {
-		set.prefix.Table.EndVerification(now, store.Store, result.Range, result.IsIntact)
+		set.prefix.Table.EndVerification(now, store.Store, result.Segment, result.IsIntact)
 	}
 	for _, result := range report.Copied {
 		wasPending := set.prefix.Table.EndCopy(now, store.Store, result.Range)

@@ -118,6 +118,15 @@ func WriteFile(fs FS, path string, content []byte) error {
 	})
 }
 
+// ListIfExists is FS.List, for which an absent directory is empty. No other failure is.
+func ListIfExists(fileSystem FS, directory string) ([]string, error) {
+	names, err := fileSystem.List(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
 // ReadFile returns the content of path.
 func ReadFile(fs FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)

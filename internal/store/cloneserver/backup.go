@@ -64,10 +64,7 @@ func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, 
 type localFiles struct{ segments *segmentstore.Store }
 
 func (f localFiles) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
-	if err := f.segments.VerifySegment(ctx, ledgers); err != nil { // The raw file does not reveal a page of another segment.
-		return nil, 0, err
-	}
-	file, err := f.segments.OpenRawFile(ledgers)
+	file, err := f.segments.OpenRawFile(ctx, ledgers)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -117,6 +119,24 @@ func (d *Directory) ListPaths() (paths []string) {
 		paths = append(paths, d.GetObjectPath(id, sizeBytes))
 	}
 	return paths
+}
+
+// ListDeleted returns the objects whose files are gone, or nothing if the directory cannot be listed.
+func (d *Directory) ListDeleted() (ids []segment.ObjectID) {
+	d.mutex.Lock()
+	sizes := maps.Clone(d.sizes) // before the listing, which an object that arrives meanwhile would miss
+	d.mutex.Unlock()
+	names, err := vfs.ListIfExists(d.options.FS, d.path)
+	if err != nil {
+		return nil
+	}
+	slices.Sort(names)
+	for id, sizeBytes := range sizes {
+		if _, isPresent := slices.BinarySearch(names, objectFile{id, sizeBytes}.getName(objectSuffix)); !isPresent {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // setSize records an object, or with size 0 its removal. It requires the mutex.

@@ -42,16 +42,16 @@ func (d *Directory) ReadObjects(source *segment.Reader, read func(id segment.Obj
 }
 
 // RequireObjects returns storeclient.ErrMissingObject unless the store has every object of source.
-func (d *Directory) RequireObjects(source *segment.Reader) error {
+func (d *Directory) RequireObjects(source *segment.Reader) (objectCount int, _ error) {
 	ids, err := source.ListObjects()
 	for i := 0; i < len(ids) && err == nil; i++ {
 		d.keepObject(ids[i])
 		err = d.ReadObject(ids[i], func(_, _ *io.SectionReader) error { return nil })
 		if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: %s", storeclient.ErrMissingObject, ids[i])
+			return 0, fmt.Errorf("%w: %s", storeclient.ErrMissingObject, ids[i])
 		}
 	}
-	return err
+	return len(ids), err
 }
 
 // HoldsObject rereads an object and reports whether all its pages are intact. If its segment is quarantined, the bucket

@@ -48,6 +48,11 @@ func (d *Directory) PutTrustedObject(id segment.ObjectID, offset, sizeBytes int6
 	return d.putObject(objectFile{id, sizeBytes}, offset, source, offset > 0)
 }
 
+// PutUntrustedObject is PutTrustedObject, but always verifies the hash of the bucket.
+func (d *Directory) PutUntrustedObject(id segment.ObjectID, offset, sizeBytes int64, source io.Reader) error {
+	return d.putObject(objectFile{id, sizeBytes}, offset, source, true)
+}
+
 func (d *Directory) putObject(added objectFile, offset int64, source io.Reader, needsProof bool) error {
 	if !isPageStart(offset, added.sizeBytes-1) {
 		return fmt.Errorf("offset %d is not the start of a page of an object of %d bytes", offset, added.sizeBytes)

@@ -88,15 +88,15 @@ func TestChecksumFileSavesTheProofAndIsRemovedWithItsSegment(t *testing.T) {
 	require.NoError(t, errors.Join(s.Put(bytes.NewReader(source.WriteSegment(t, source.GetRange())), 0), s.Close()))
 	s = openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
-	if require.NoError(t, s.VerifySegment(t.Context(), source.GetRange())); s.checksums.unsaved.sizeBytes > 0 {
+	if require.NoError(t, s.VerifySegment(t.Context(), s.getHeldID(source.GetRange()))); s.checksums.unsaved.sizeBytes > 0 {
 		t.Error("the checksums were proven again")
 	}
 	for _, expected := range []int{1, 0} {
-		s.ReconcileDirectory(t.Context(), func() chain.Sequence { return 0 })
+		s.ReconcileDirectory(t.Context(), isAlwaysAwaited)
 		if actual := listChecksumPaths(fileSystem); len(actual) != expected {
 			t.Fatalf("checksum files: expected %d, actual %v", expected, actual)
 		}
-		s.Delete(source.GetRange())
+		s.Delete(s.getHeldID(source.GetRange()))
 	}
 }
 
@@ -111,7 +111,7 @@ func TestChecksumFileOfAReplacedFileIsIgnored(t *testing.T) {
 	require.NoError(t, vfs.WriteFile(fileSystem, path, source.WriteClonedSegment(t, ledgers, "https://b.example")))
 	s = openTestStore(t, fileSystem, testChainIdentity)
 	defer s.Close()
-	require.NoError(t, s.VerifySegment(t.Context(), ledgers))
+	require.NoError(t, s.VerifySegment(t.Context(), s.getHeldID(ledgers)))
 }
 
 // BenchmarkPageChecksums measures the operations that record, load or compare them.
@@ -124,7 +124,7 @@ func BenchmarkPageChecksums(b *testing.B) {
 	defer s.Close()
 	b.Run("put", func(b *testing.B) {
 		for b.SetBytes(int64(len(file))); b.Loop(); {
-			s.Delete(ledgers)
+			s.Delete(s.getHeldID(ledgers))
 			require.NoError(b, s.Put(bytes.NewReader(file), 0))
 			s.FlushChecksums()
 		}

@@ -176,7 +176,7 @@ func TestReplicasOfMixedFormatsRepairEachOther(t *testing.T) {
 	for target, expectedOldCount := range []int{2, 1} {
 		// Each store receives a copy that it has, and one that it has lost.
 		lost := expected[target].Range
-		stores[target].Delete(lost)
+		stores[target].Delete(stores[target].getHeldID(lost))
 		for _, ledgers := range []chain.Range{expected[2].Range, lost} {
 			var file bytes.Buffer
 			require.NoError(t, stores[1-target].WriteSegment(ledgers, &file, func(int64) {}))
@@ -205,13 +205,13 @@ func TestObjectIsRemovedWithoutItsSegment(t *testing.T) {
 		s.orphanTimeout = -1
 		// The object stays with its segment, and then until the node has replaced that.
 		for step, expectedBytes := range []int{len(file) + len(object), len(object), 0} {
-			getReplicatedLedger := func() chain.Sequence { return 63 - chain.Sequence(step%2) }
-			s.ReconcileDirectory(t.Context(), getReplicatedLedger)
-			s.ReconcileDirectory(t.Context(), getReplicatedLedger)
+			isAwaited := func(checkpoint chain.Sequence) bool { return checkpoint > 63-chain.Sequence(step%2) }
+			s.ReconcileDirectory(t.Context(), isAwaited)
+			s.ReconcileDirectory(t.Context(), isAwaited)
 			if _, actual := s.GetUsage(); actual != int64(expectedBytes) || s.Objects.HoldsObject(id) != (expectedBytes > 0) {
 				t.Fatalf("stored bytes: expected %d, actual %d", expectedBytes, actual)
 			}
-			s.Delete(source.GetRange())
+			s.Delete(s.getHeldID(source.GetRange()))
 		}
 	}
 	require.NoError(t, s.Close())

@@ -28,12 +28,12 @@ func TestDeletionOfAMissingFileBlamesTheDisk(t *testing.T) {
 	defer s.Close()
 	entries := s.table.listEntries()
 	s.received.add(entries[0].id, entries[1].id)
-	if s.Delete(entries[0].id.Range); len(problems) > 0 {
+	if s.Delete(entries[0].id); len(problems) > 0 {
 		t.Fatalf("expected no problem for an existing file, actual %+v", <-problems)
 	}
 	path := s.files.getPath(entries[1])
 	require.NoError(t, fileSystem.Remove(path))
-	if s.Delete(entries[1].id.Range); len(problems) != 1 {
+	if s.Delete(entries[1].id); len(problems) != 1 {
 		t.Fatalf("problems: expected 1, actual %d", len(problems))
 	}
 	if problem := <-problems; problem.Party != protocol.PartyLocalDisk || !strings.Contains(problem.Message, path) {
@@ -109,7 +109,7 @@ func TestObjectThatAppearsAfterOpenIsKeptAndUsed(t *testing.T) {
 			_, err = output.Write(part)
 			require.NoError(t, err)
 			for range 3 {
-				s.ReconcileDirectory(t.Context(), func() chain.Sequence { return 0 })
+				s.ReconcileDirectory(t.Context(), isAlwaysAwaited)
 			}
 		}
 		require.NoError(t, output.Close())
@@ -132,7 +132,7 @@ func TestQuarantinedSegmentOutlastsAnUnmarkedOneOfOtherContent(t *testing.T) {
 	if s.RecheckSuspects(t.Context(), isReplaced); !s.suspects.isQuarantined(1) {
 		t.Fatal("the only copy of the stitched content is deleted")
 	}
-	s.Delete(ledgers)
+	s.Delete(s.getHeldID(ledgers))
 	testutil.WaitUntil(t, "the return of the segment", func() bool {
 		s.RecheckSuspects(t.Context(), isReplaced)
 		return len(s.VerifyStitched(t.Context(), ledgers)) == 1

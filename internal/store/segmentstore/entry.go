@@ -23,6 +23,7 @@ type entry struct {
 	isCurrentFormat atomic.Bool
 	// isStitched marks a segment that clients may read.
 	isStitched atomic.Bool
+	objects    objectState
 	// checksumMutex lets concurrent reads share one proof of the page checksums.
 	checksumMutex wait.Mutex
 }

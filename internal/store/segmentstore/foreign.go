@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+
+	"ledgersync/internal/storage/vfs"
 )
 
 // foreignDirectoryName is the directory, within the store's, of the segment files of another
@@ -41,24 +43,24 @@ func (d *ForeignDirectory) MoveFile(path string) error {
 	return d.files.moveFile(path, d.getPath(name))
 }
 
-func (d *ForeignDirectory) listNames() []string {
-	names, _ := d.files.fileSystem.List(d.getPath("")) // usually absent
-	return names
+func (d *ForeignDirectory) listNames() ([]string, error) {
+	return vfs.ListIfExists(d.files.fileSystem, d.getPath(""))
 }
 
 // listLedgers returns the ledgers of the segment files in the directory.
-func (d *ForeignDirectory) listLedgers() *roaring.Bitmap {
+func (d *ForeignDirectory) listLedgers() (*roaring.Bitmap, error) {
+	names, err := d.listNames()
 	ledgers := roaring.New()
-	for _, file := range parseNames(d.listNames()) {
+	for _, file := range parseNames(names) {
 		ledgers.AddRange(uint64(file.id.Range.First), uint64(file.id.Range.Last)+1)
 	}
-	return ledgers
+	return ledgers, err
 }
 
 // ReportFiles reports a problem if the directory has files.
 func (d *ForeignDirectory) ReportFiles() {
 	d.hasNewFile.Store(false)
-	if names := d.listNames(); len(names) > 0 {
+	if names, _ := d.listNames(); len(names) > 0 { // removeOrphanObjects reports the error.
 		d.problems.report(nil, fmt.Errorf(
 			"%d segment files of another node or chain, such as %s, were moved to %s and are not served; remove them from there",
 			len(names), slices.Min(names), d.getPath("")))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -17,12 +16,12 @@ import (
 const FileSuffix = segmentSuffix
 
 // ListSegmentFiles is Store.ListSegments, in any order, for a store's directory that is not open. It modifies nothing.
-func ListSegmentFiles(fileSystem vfs.FS, directory string) (files []SegmentFile) {
-	names, _ := fileSystem.List(filepath.Join(directory, segmentDirectoryName)) // an unreadable directory holds nothing
+func ListSegmentFiles(fileSystem vfs.FS, directory string) (files []SegmentFile, _ error) {
+	names, err := vfs.ListIfExists(fileSystem, filepath.Join(directory, segmentDirectoryName))
 	for _, held := range parseNames(names) {
 		files = append(files, held.describeFile())
 	}
-	return files
+	return files, err
 }
 
 // FindStoredAnchor returns the highest of anchors (ascending) whose ledger an
@@ -73,8 +72,8 @@ var ErrUnchecked = errors.New("the segments cannot be checked")
 // is then wrong, or the directory is another node's. It reads only options.FS, Directory and Identity, and modifies nothing.
 func CheckAnySegment(options Options) (mismatch error) {
 	files := newSegmentFiles(options.FS, options.Directory, options.Identity)
-	names, err := options.FS.List(files.directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := vfs.ListIfExists(options.FS, files.directory)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnchecked, err)
 	}
 	for _, file := range parseNames(names) {

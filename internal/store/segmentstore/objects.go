@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -88,12 +89,15 @@ func (s *Store) MeasureArchiveLayout(ctx context.Context, id segment.ObjectID) (
 // orphanTimeout is how long an object, or a part of one, waits for its segment.
 const orphanTimeout = 10 * time.Minute
 
-// removeOrphanObjects deletes the objects that no held, quarantined or foreign segment contains.
-// An object above replicatedLedger stays, since its segment may return or be proven again.
-func (s *Store) removeOrphanObjects(replicatedLedger chain.Sequence) {
-	foreignLedgers := s.Foreign.listLedgers()
+// removeOrphanObjects deletes the objects that no awaited, held, quarantined or foreign segment contains.
+func (s *Store) removeOrphanObjects(isAwaited func(checkpoint chain.Sequence) bool) {
+	foreignLedgers, err := s.Foreign.listLedgers()
+	if err != nil { // Any object may be that of a foreign segment.
+		s.problems.report(nil, fmt.Errorf("unused objects are not deleted: %w", err))
+		return
+	}
 	s.Objects.RemoveOrphans(s.orphanTimeout, func(checkpoint chain.Sequence) bool {
-		return checkpoint > replicatedLedger ||
+		return isAwaited(checkpoint) ||
 			s.table.findContaining(ScopeAll, checkpoint) != nil ||
 			s.suspects.isQuarantined(checkpoint) ||
 			foreignLedgers.Contains(uint32(checkpoint))

@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -25,86 +26,160 @@ func (e *ConflictError) Unwrap() error { return storeclient.ErrConflict }
 // Put stores the segment that source holds, after an index run or without one, and returns nil once it is durable
 // and searchable. It is idempotent. sizeHintBytes is the expected size, or at
 // most zero if that is unknown. Errors match those of package storeclient.
+// It verifies the checksums, and believes the hashes that the segment states.
 //
 // Order: write a temporary file while validating, sync it and its entry in the log of received IDs,
 // rename it, sync the directory, add it to the index, report it.
 func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
+	return s.putSegment(source, sizeHintBytes, s.publish)
+}
+
+// PutUntrusted is Put, except for a segment for whose first ledger needsProof is true. That is stored only
+// if it has every hash that it states, and with an index run that the store builds. ctx ends the proof.
+func (s *Store) PutUntrusted(ctx context.Context, source io.Reader, sizeHintBytes int64, needsProof func(chain.Sequence) bool) error {
+	return s.putSegment(source, sizeHintBytes, func(file *newFile) (bool, error) {
+		if !needsProof(file.receipt.Range.First) {
+			return s.publish(file)
+		}
+		if err := s.compareWithHeld(file.receipt); !errors.Is(err, ErrNotHeld) {
+			return false, err
+		}
+		if err := s.proveUpload(ctx, file); err != nil {
+			return false, err
+		}
+		return s.publish(file)
+	})
+}
+
+// newFile is a synced segment file that is not a member yet.
+type newFile struct {
+	path      string
+	added     *entry
+	receipt   *chain.Receipt
+	run       []byte
+	checksums segment.PageChecksums
+}
+
+func (s *Store) putSegment(source io.Reader, sizeHintBytes int64, publish func(*newFile) (bool, error)) error {
 	space, err := s.Disk.ReserveSpace(sizeHintBytes)
 	if err != nil {
 		return err
 	}
 	defer space.Release()
-	temporaryPath := filepath.Join(s.files.directory, s.Disk.NewTemporaryName())
-	var checksums segment.PageChecksums
-	receipt, added, run, err := s.receive(temporaryPath, source, io.MultiWriter(space, &checksums))
+	received := &newFile{path: filepath.Join(s.files.directory, s.Disk.NewTemporaryName())}
+	err = s.receive(received, source, space)
 	var isPublished bool
 	if err == nil {
-		isPublished, err = s.publish(temporaryPath, receipt, added, run, checksums)
+		isPublished, err = publish(received)
 	}
 	if !isPublished {
-		_ = s.options.FS.Remove(temporaryPath) // otherwise the next Open removes it
+		_ = s.options.FS.Remove(received.path) // otherwise the next Open removes it
 	}
 	return s.Disk.ClassifyPutError(err, space.GetSizeBytes())
 }
 
-// receive leaves a validated and synced segment at path. It writes the pages to observer first.
-func (s *Store) receive(path string, source io.Reader, observer io.Writer) (receipt *chain.Receipt, added *entry, run []byte, err error) {
-	if run, source, err = segment.SplitUpload(source); err != nil {
-		return nil, nil, nil, err
+// receive leaves a validated and synced segment at received.path, and sets the other fields. It writes the pages to observer first.
+func (s *Store) receive(received *newFile, source io.Reader, observer io.Writer) (err error) {
+	if received.run, source, err = segment.SplitUpload(source); err != nil {
+		return err
 	}
-	file, err := s.files.createFile(path)
+	file, err := s.files.createFile(received.path)
 	if err != nil {
-		return nil, nil, nil, localdisk.WriteError{Err: err}
+		return localdisk.WriteError{Err: err}
 	}
 	defer file.Close() // Sync has reported any write error
-	info, sizeBytes, err := segment.CopyValidated(io.MultiWriter(observer, localdisk.Writer{File: vfs.NewUncachedWriter(file)}), source)
+	output := io.MultiWriter(observer, &received.checksums, localdisk.Writer{File: vfs.NewUncachedWriter(file)})
+	info, sizeBytes, err := segment.CopyValidated(output, source)
 	if err == nil {
 		err = s.files.checkIdentity(&info)
 	}
 	if err != nil {
-		return nil, nil, nil, err
+		return err
 	}
+	var objectCount int
 	reader, err := segment.Open(file, sizeBytes)
 	if err == nil {
-		err = s.Objects.RequireObjects(reader)
+		objectCount, err = s.Objects.RequireObjects(reader)
 	}
-	if err == nil && !index.IsCurrentRun(run) {
-		run, err = reader.BuildIndexRun()
+	if err == nil && !index.IsCurrentRun(received.run) {
+		received.run, err = reader.BuildIndexRun()
 	}
 	if errors.Is(err, storeclient.ErrMissingObject) || errors.Is(err, segment.ErrCorrupt) {
-		return nil, nil, nil, err
+		return err
 	}
 	if err == nil {
 		err = s.syncReceived(file, info.Receipt.GetSegmentID())
 	}
 	if err != nil {
-		return nil, nil, nil, localdisk.WriteError{Err: err}
+		return localdisk.WriteError{Err: err}
 	}
-	added = &entry{id: info.Receipt.GetSegmentID(), sizeBytes: sizeBytes, isUpload: true}
-	added.isCurrentFormat.Store(hasCurrentFormat(reader))
-	return &info.Receipt, added, run, nil
+	received.receipt = &info.Receipt
+	received.added = &entry{id: info.Receipt.GetSegmentID(), sizeBytes: sizeBytes, isUpload: true}
+	received.added.isCurrentFormat.Store(hasCurrentFormat(reader))
+	s.markObjectsComplete(received.added, objectCount)
+	return nil
+}
+
+// proveUpload replaces what the sender has stated of file by what the store computes.
+func (s *Store) proveUpload(ctx context.Context, file *newFile) error {
+	if err := s.checker.slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.checker.slots.Release(1)
+	opened, err := s.files.openFile(file.path, file.added)
+	if err != nil {
+		return err
+	}
+	defer opened.release()
+	if err := s.checker.checkContent(ctx, opened.reader); err != nil {
+		return err
+	}
+	if file.run, err = opened.reader.BuildIndexRun(); err != nil {
+		return err
+	}
+	if s.options.Digests == nil {
+		return nil
+	}
+	if _, isDifferent := (receiptProver{s.options.Digests, s.options.Watermark}).compareDigests(file.receipt); !isDifferent {
+		return nil
+	}
+	// Other meta may come from an honest worker, so the leader must see and reject it. But the file may be forged to have
+	// the ID of a segment that this store once held, and that mark would make the next start serve it.
+	s.marks.Invalidate()
+	return s.FlushMarks()
+}
+
+// compareWithHeld returns nil if the store holds an intact segment with receipt, and ErrNotHeld if it has none of that range.
+func (s *Store) compareWithHeld(receipt *chain.Receipt) error {
+	held := s.table.findExact(receipt.Range)
+	if held == nil {
+		return ErrNotHeld
+	}
+	// The whole file is checked, since the sender drops its intact copy after the acknowledgement.
+	heldReceipt, err := s.validate(held, io.Discard)
+	switch {
+	case errors.Is(err, ErrNotHeld): // it was damaged and is quarantined
+		return err
+	case err != nil:
+		return localdisk.WriteError{Err: err}
+	case !heldReceipt.Equal(receipt):
+		return &ConflictError{Range: receipt.Range}
+	}
+	return nil
 }
 
 // publish reports false without an error if the store holds the same content already.
-func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *entry, run []byte, checksums segment.PageChecksums) (bool, error) {
+func (s *Store) publish(file *newFile) (bool, error) {
+	receipt, added := file.receipt, file.added
 	rangeMutex := s.getRangeMutex(receipt.Range)
 	for {
 		rangeMutex.Lock()
-		held := s.table.findExact(receipt.Range)
-		if held == nil {
+		if !s.Holds(receipt.Range) {
 			break
 		}
 		rangeMutex.Unlock()
-		// The whole file is checked, since the sender drops its intact copy after the acknowledgement.
-		heldReceipt, err := s.validate(held, io.Discard)
-		switch {
-		case errors.Is(err, ErrNotHeld): // it was damaged and is quarantined
-		case err != nil:
-			return false, localdisk.WriteError{Err: err}
-		case !heldReceipt.Equal(receipt):
-			return false, &ConflictError{Range: receipt.Range}
-		default:
-			return false, nil
+		if err := s.compareWithHeld(receipt); !errors.Is(err, ErrNotHeld) {
+			return false, err
 		}
 	}
 	defer rangeMutex.Unlock()
@@ -114,17 +189,17 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 	}
 
 	path := s.files.getPath(added)
-	err := s.files.renameDurably(temporaryPath, path)
+	err := s.files.renameDurably(file.path, path)
 	if err == nil {
 		s.index.SetStitched(added.id, added.isStitched.Load())
-		err = s.index.Add(added.id, run)
+		err = s.index.Add(added.id, file.run)
 	}
 	if err != nil {
-		_ = s.options.FS.Rename(path, temporaryPath) // if it remains, it is a complete segment
+		_ = s.options.FS.Rename(path, file.path) // if it remains, it is a complete segment
 		return false, localdisk.WriteError{Err: err}
 	}
 	s.table.add(added, func() protocol.SegmentChange {
-		s.checksums.unsaved.add(added, checksums)
+		s.checksums.unsaved.add(added, file.checksums)
 		return s.describeAddition(added, receipt)
 	})
 	if !added.isCurrentFormat.Load() {

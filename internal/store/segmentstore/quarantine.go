@@ -71,11 +71,11 @@ func (s *Store) quarantine(held *entry, cause error) error {
 }
 
 func (s *Store) loadQuarantine() {
-	names, err := s.options.FS.List(s.files.getQuarantinePath(""))
+	names, err := vfs.ListIfExists(s.options.FS, s.files.getQuarantinePath(""))
 	for _, file := range parseNames(names) {
 		s.suspects.addQuarantined(file)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		s.problems.report(nil, fmt.Errorf("quarantined segments are not checked again: %w", err))
 	}
 }
@@ -163,7 +163,7 @@ func (s *Store) adoptFile(ctx context.Context, path string, file *entry) error {
 	if err == nil {
 		added := &entry{id: file.id, sizeBytes: file.sizeBytes}
 		added.isStitched.Store(file.isStitched.Load())
-		_, err = s.publish(path, &opened.reader.Info().Receipt, added, run, checksums)
+		_, err = s.publish(&newFile{path: path, added: added, receipt: &opened.reader.Info().Receipt, run: run, checksums: checksums})
 	}
 	return err
 }

@@ -164,11 +164,15 @@ type RawFile struct {
 	io.Closer
 }
 
-// OpenRawFile opens the file of the segment of exactly ledgers.
-func (s *Store) OpenRawFile(ledgers chain.Range) (RawFile, error) {
+// OpenRawFile opens the file of the segment of exactly ledgers. It verifies the segment
+// first, since the raw file does not reveal a page of another segment.
+func (s *Store) OpenRawFile(ctx context.Context, ledgers chain.Range) (RawFile, error) {
 	held := s.table.findExact(ledgers)
 	if held == nil {
 		return RawFile{}, ErrNotHeld
+	}
+	if err := s.VerifySegment(ctx, held.id); err != nil {
+		return RawFile{}, err
 	}
 	file, err := s.options.FS.Open(s.files.getPath(held))
 	if err != nil {

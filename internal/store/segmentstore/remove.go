@@ -8,16 +8,16 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// Delete removes the segment of exactly ledgers, if there is one. Reads in
+// Delete removes the segment of id, if the store holds it. Reads in
 // progress finish from the open file. The removal is not synced: a segment that
 // reappears after a power loss is in the next inventory. A file of unknown origin may be another chain's, so it is set aside.
-func (s *Store) Delete(ledgers chain.Range) {
-	held := s.table.findExact(ledgers)
+func (s *Store) Delete(id chain.SegmentID) {
+	held := s.table.findByID(id)
 	if held == nil {
 		return
 	}
 	if s.hasUnknownOrigin(held) {
-		s.SetAside(ledgers)
+		s.SetAside(id)
 		return
 	}
 	s.received.remove(held.id)
@@ -35,8 +35,8 @@ func (s *Store) Delete(ledgers chain.Range) {
 const FoundDirectoryName = "found"
 
 // SetAside is Delete for a segment that has no replacement yet. Its file moves to FoundDirectoryName, and its objects stay.
-func (s *Store) SetAside(ledgers chain.Range) {
-	if held := s.table.findExact(ledgers); held != nil {
+func (s *Store) SetAside(id chain.SegmentID) {
+	if held := s.table.findByID(id); held != nil {
 		wasStitched := s.table.setStitched(held.id, false, s.index.SetStitched)
 		if wasStitched {
 			s.marks.Invalidate()
@@ -50,8 +50,8 @@ func (s *Store) SetAside(ledgers chain.Range) {
 func (s *Store) TakeHasNewFound() bool { return s.hasNewFound.Swap(false) }
 
 // RemoveForeign is Delete for a segment of another node or chain. Its file moves to foreignDirectoryName.
-func (s *Store) RemoveForeign(ledgers chain.Range) {
-	if held := s.table.findExact(ledgers); held != nil {
+func (s *Store) RemoveForeign(id chain.SegmentID) {
+	if held := s.table.findByID(id); held != nil {
 		s.removeForeignEntry(held)
 	}
 }

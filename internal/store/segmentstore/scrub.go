@@ -64,9 +64,9 @@ func (s *Store) ScrubSegments(ctx context.Context, sink io.Writer) {
 	}
 }
 
-// VerifySegment verifies the checksums of the segment of exactly ledgers and of its objects, and quarantines it if it is damaged.
-func (s *Store) VerifySegment(ctx context.Context, ledgers chain.Range) error {
-	held := s.table.findExact(ledgers)
+// VerifySegment verifies the checksums of the segment of id and of its objects, and quarantines it if it is damaged.
+func (s *Store) VerifySegment(ctx context.Context, id chain.SegmentID) error {
+	held := s.table.findByID(id)
 	if held == nil {
 		return ErrNotHeld
 	}
@@ -96,10 +96,10 @@ func (s *Store) ScrubIndex(ctx context.Context, sink io.Writer) error {
 	return s.index.Scrub(ctx, sink)
 }
 
-// ReconcileDirectory removes the segments whose files were deleted, and adds those
+// ReconcileDirectory removes the segments whose files or objects were deleted, and adds those
 // whose files have returned, as after a remount. It also deletes the objects without a segment,
-// up to the ledger that getReplicatedLedger returns, through which the node has every replica.
-func (s *Store) ReconcileDirectory(ctx context.Context, getReplicatedLedger func() chain.Sequence) {
+// unless isAwaited reports that a segment with their checkpoint may still arrive.
+func (s *Store) ReconcileDirectory(ctx context.Context, isAwaited func(checkpoint chain.Sequence) bool) {
 	entries := s.table.listEntries()
 	names, err := s.options.FS.List(s.files.directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -124,7 +124,8 @@ func (s *Store) ReconcileDirectory(ctx context.Context, getReplicatedLedger func
 			_ = s.adoptFile(ctx, s.files.getPath(file), file) // The next call tries again.
 		}
 	}
-	s.removeOrphanObjects(getReplicatedLedger())
+	s.recheckDeletedObjects()
+	s.removeOrphanObjects(isAwaited)
 	s.checksums.removeOrphans()
 	s.Objects.RemoveOrphanLayouts()
 	s.Foreign.ReportFiles()

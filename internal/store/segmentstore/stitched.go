@@ -23,11 +23,11 @@ func (s *Store) MarkStitched(ids []chain.SegmentID) {
 	s.marks.Add(marked...)
 }
 
-// FlushMarks writes the changes of the stitched and the received IDs. It writes nothing if there are none.
+// FlushMarks writes the changes of the logs of IDs. It writes nothing if there are none.
 func (s *Store) FlushMarks() error {
 	segmentCount, _ := s.GetUsage()
 	listStitched := func() []chain.SegmentID { return listIDs(s.table.listByMark(true)) }
-	return errors.Join(s.marks.Flush(segmentCount, listStitched), s.received.flush())
+	return errors.Join(s.marks.Flush(segmentCount, listStitched), s.received.flush(), s.flushObjectlessLog(segmentCount))
 }
 
 // describeAddition returns the report of held, whose receipt is given.
@@ -55,11 +55,19 @@ func (s *Store) SelectStitched(receipts []*chain.Receipt, watermark chain.Waterm
 	prover := receiptProver{s.options.Digests, watermark}
 	for i, isProven := range prover.proveReceipts(receipts) {
 		id := receipts[i].GetSegmentID()
-		held := s.table.findByID(id)
-		isMarked := held != nil && held.isStitched.Load()
-		if isProven || isMarked {
+		if isProven || s.hasMarkedContent(receipts[i]) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+// hasMarkedContent compares the whole receipt, since a forged segment can have the ID of another.
+func (s *Store) hasMarkedContent(receipt *chain.Receipt) bool {
+	held := s.table.findByID(receipt.GetSegmentID())
+	if held == nil || !held.isStitched.Load() {
+		return false
+	}
+	stored, err := s.files.readReceipt(held)
+	return err == nil && stored.Equal(receipt)
 }

@@ -86,6 +86,8 @@ type Store struct {
 	suspects  *suspectSet
 	marks     *statefile.SegmentIDLog // persists entry.isStitched
 	received  *receivedSet
+	// objectless persists objectState.isEmpty.
+	objectless *statefile.SegmentIDLog
 
 	// rangeMutexes serializes the additions and removals within an aligned range.
 	rangeMutexes [1024]wait.Mutex
@@ -164,6 +166,7 @@ func (s *Store) loadDirectories() ([]chain.SegmentID, error) {
 		return nil, err
 	}
 	s.table, s.received, s.marks = l.table, l.received, l.marks
+	s.loadObjectlessLog()
 	s.loadQuarantine() // after the loader, which may have added to it
 	s.Objects, err = objectfiles.Open(objectfiles.Options{
 		FS: s.options.FS, Directory: s.options.Directory, Disk: s.Disk, IsQuarantined: s.suspects.isQuarantined,

@@ -30,7 +30,7 @@ func TestOpenFilesAreBoundedAndAReadOutlivesADeletion(t *testing.T) {
 		require.NoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
 		require.NoError(t, s.Read(sequence, func(reader *segment.Reader) error {
 			if sequence == 1 {
-				s.Delete(ledgers)
+				s.Delete(s.getHeldID(ledgers))
 			}
 			_, err := reader.ReadLedger(sequence)
 			return err

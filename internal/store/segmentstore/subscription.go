@@ -44,8 +44,8 @@ type InventoryBatch struct {
 }
 
 // ReadInventory yields the segments at the start of the subscription, as
-// protocol.InventoryRequest specifies. It omits those whose receipt cannot be
-// read; one that is readable later appears as a change. It may be called once.
+// protocol.InventoryRequest specifies. It quarantines those that lack an object, and omits
+// those that cannot be read; one that is readable later appears as a change. It may be called once.
 func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[InventoryBatch, error] {
 	return func(yield func(InventoryBatch, error) bool) {
 		entries := u.inventory
@@ -54,7 +54,8 @@ func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[Inve
 		var named, described []*entry
 		for _, held := range entries {
 			needsReceipt := held.id.Range.Last >= receiptsFrom || !u.store.table.segmentSize.IsFull(held.id.Range)
-			if held.isStitched.Load() && !needsReceipt {
+			isUsable := held.isStitched.Load() && held.objects.isComplete.Load()
+			if isUsable && !needsReceipt {
 				named = append(named, held)
 			} else {
 				described = append(described, held)
@@ -115,6 +116,9 @@ func (u *Subscription) readReceipts(entries []*entry) ([]protocol.SegmentChange,
 	for i, held := range entries {
 		group.Go(func() error {
 			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
+				if err := s.checkObjects(held, opened.reader); err != nil {
+					return err
+				}
 				changes[i] = s.describeAddition(held, &opened.reader.Info().Receipt)
 				return nil
 			}))

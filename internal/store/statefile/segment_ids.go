@@ -18,6 +18,8 @@ import (
 const (
 	StitchedFileName = "stitched"
 	ReceivedFileName = "received"
+	// ObjectlessFileName lists the segment files that have no objects.
+	ObjectlessFileName = "objectless"
 )
 
 const (

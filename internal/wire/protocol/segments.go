@@ -31,6 +31,6 @@ type LedgerHashes struct {
 
 // Verification is the result of rereading a segment and its objects.
 type Verification struct {
-	Range    chain.Range
+	Segment  chain.SegmentID
 	IsIntact bool
 }

@@ -58,14 +58,15 @@ type CopyRequests struct {
 	Cancel []chain.Range
 }
 
-// RemovalRequests removes the segments with exactly these ranges. The lists differ in what happens to the files.
+// RemovalRequests removes segments. It names them by content, since a store may have received another for the same range
+// while the command was in flight. The lists differ in what happens to the files.
 type RemovalRequests struct {
 	// Delete is for segments with a replacement. Their files are deleted.
-	Delete []chain.Range
+	Delete []chain.SegmentID
 	// SetAside is for segments without one. Their files are kept until StoreState.Replicated has passed them.
-	SetAside []chain.Range
+	SetAside []chain.SegmentID
 	// Foreign is for segments of another node or chain. Their files are never deleted.
-	Foreign []chain.Range
+	Foreign []chain.SegmentID
 }
 
 // IsEmpty reports whether r removes no segment.
@@ -75,8 +76,8 @@ func (r RemovalRequests) IsEmpty() bool { return len(r.Delete)+len(r.SetAside)+l
 type ReadRequests struct {
 	// Ledgers asks for hashes that no receipt has.
 	Ledgers []LedgerQuery `json:",omitempty"`
-	// Verify rereads the segments with exactly these ranges, before the copies that they replace are deleted.
-	Verify []chain.Range `json:",omitempty"`
+	// Verify rereads these segments, before the copies that they replace are deleted.
+	Verify []chain.SegmentID `json:",omitempty"`
 	// RunningDigest, unless it is 0, asks for the running digest of a ledger.
 	RunningDigest chain.Sequence `json:",omitempty"`
 	// CheckRows asks whether the first checkpoint of each segment has a row for every bucket that the node's previous state file lacks.
@@ -85,7 +86,7 @@ type ReadRequests struct {
 
 // InventoryRequest asks a store for all its segments.
 type InventoryRequest struct {
-	// ReceiptsFrom starts an aligned range. Marked full segments below it are reported
+	// ReceiptsFrom starts an aligned range. Marked full segments below it may be reported
 	// in Held; all other segments are reported with their receipts.
 	ReceiptsFrom chain.Sequence
 	// DigestsFrom is the index of the first checkpoint whose digest is requested.

@@ -32,13 +32,8 @@ const (
 // EditFileRows returns a segment file of version 2 with the rows that edit returns, which must not be more, and with valid checksums.
 func EditFileRows(t testing.TB, file []byte, edit func([]FileRow) []FileRow) (edited []byte) {
 	t.Helper()
-	const pageBytes, checksumBytes, rowBytes, footerBytes = 4096, 4, 56, 268
 	order := binary.LittleEndian
-	var content []byte
-	for page := range slices.Chunk(file, pageBytes) {
-		content = append(content, page[:len(page)-checksumBytes]...)
-	}
-	footer := content[len(content)-footerBytes:]
+	content, footer := decodePages(file)
 	first, last, rows := order.Uint32(footer[264:]), order.Uint32(footer[252:]), make([]FileRow, order.Uint32(footer[248:]))
 	table := content[order.Uint64(footer[240:])+uint64(last-first+1)*rowBytes:]
 	provenance := bytes.Clone(table[len(rows)*rowBytes:][:order.Uint32(footer[4:])])
@@ -49,6 +44,30 @@ func EditFileRows(t testing.TB, file []byte, edit func([]FileRow) []FileRow) (ed
 	require.NoError(t, err)
 	copy(table[tableBytes:], provenance)
 	order.PutUint32(footer[248:], uint32(len(rows)))
+	return encodePages(content, first)
+}
+
+// ForgeCloseTime returns a segment file with valid checksums and the same receipt, in which the first ledger closed one second later.
+func ForgeCloseTime(file []byte) []byte {
+	const closeTimeOffset = 16
+	order := binary.LittleEndian
+	content, footer := decodePages(file)
+	closeTime := content[order.Uint64(footer[240:])+closeTimeOffset:]
+	order.PutUint64(closeTime, order.Uint64(closeTime)+1)
+	return encodePages(content, order.Uint32(footer[264:]))
+}
+
+const pageBytes, checksumBytes, rowBytes, footerBytes = 4096, 4, 56, 268
+
+func decodePages(file []byte) (content, footer []byte) {
+	for page := range slices.Chunk(file, pageBytes) {
+		content = append(content, page[:len(page)-checksumBytes]...)
+	}
+	return content, content[len(content)-footerBytes:]
+}
+
+func encodePages(content []byte, first uint32) (edited []byte) {
+	order := binary.LittleEndian
 	for payload := range slices.Chunk(content, pageBytes-checksumBytes) {
 		seed := first*0x9e3779b1 + uint32(len(edited)/pageBytes)
 		edited = order.AppendUint32(append(edited, payload...), crc32.Update(seed, crc32.MakeTable(crc32.Castagnoli), payload))
