@@ -18,7 +18,7 @@ Each caller had its own rule for which `io.EOF` is real. Reading every caller fo
 | Failure | It was taken for |
 |---|---|
 | A connection that ends before the headers, which wraps `io.EOF` | A truncated segment of a backup |
-| An absent file of Google's credentials, which wraps `fs.ErrNotExist` | An absent object |
+| An absent `AWS_CA_BUNDLE`, which wraps `fs.ErrNotExist` | An absent object |
 | A whole object in reply to a ranged request, or another version after a lost connection | The requested bytes |
 | A reply without `Content-Length` | An empty, and so absent, segment |
 | An empty or HTML reply to a listing | An empty listing |

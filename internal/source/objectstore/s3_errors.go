@@ -65,7 +65,7 @@ func getErrorCode(err error) string {
 var contentErrors = []error{io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, fs.ErrPermission}
 
 // describeReply replaces an error of the SDK that has an error reply with a *ReplyError. Any other failure, such as
-// a lost connection or an absent file of credentials, says nothing about an object, so it matches none of contentErrors.
+// a lost connection or an absent certificate bundle, says nothing about an object, so it matches none of contentErrors.
 func (s *S3) describeReply(err error) error {
 	if response, code := getResponse(err), getErrorCode(err); response != nil && (code != "" || response.StatusCode >= http.StatusMultipleChoices) {
 		return &ReplyError{Response: response.Response, Code: code, isGoogle: s.isGoogle}

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/testutil/bubble"
+	"ledgersync/internal/testutil/s3test"
 )
 
 const (
@@ -129,10 +130,11 @@ func TestObjectWithoutAStatedSizeIsNotEmpty(t *testing.T) {
 	})
 }
 
-func TestAbsentCredentialsAreNotAnAbsentObject(t *testing.T) {
-	t.Setenv("GOOGLE_APPLICATION_CREDENTIALS", filepath.Join(t.TempDir(), "absent.json"))
+func TestAbsentCertificateBundleIsNotAnAbsentObject(t *testing.T) {
 	server := bubble.StartServer(t, http.HandlerFunc(serveObject))
-	_, err := ReadIfPresent(t.Context(), openStore(t, "gs://bucket?endpoint="+server.URL), "key", 100)
+	(&s3test.Server{Endpoint: server.URL}).SetEnvironment(t)
+	t.Setenv("AWS_CA_BUNDLE", filepath.Join(t.TempDir(), "absent.pem"))
+	_, err := ReadIfPresent(t.Context(), openStore(t, "s3://bucket?endpoint="+server.URL), "key", 100)
 	requireNoContentError(t, err)
 }
 
