@@ -32,6 +32,7 @@ type Change struct {
 	TransactionIndex int // in apply order; meaningless from StageUpgrade
 	OperationIndex   int // meaningful in StageOperation
 	IsCreation       bool
+	IsRestoration    bool
 
 	Key []byte // LedgerKey
 	// Before is the previous LedgerEntry. It is nil for a creation, for contract
@@ -179,6 +180,7 @@ func (w *metaWalker) walkChanges(stage Stage) []byte {
 			state = nil
 		}
 		w.change.Stage, w.change.IsCreation = stage, changeType == xdr.LedgerEntryChangeTypeLedgerEntryCreated
+		w.change.IsRestoration = changeType == xdr.LedgerEntryChangeTypeLedgerEntryRestored
 		w.change.Key, w.change.Before, w.change.After = key, state, entry
 		w.VisitChange(&w.change)
 		state = nil
