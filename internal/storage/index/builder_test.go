@@ -16,11 +16,12 @@ import (
 func TestRunOfASegmentHasEveryKeyOfItsLedgers(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 200, MaxTransactions: 20})
 	reader := source.OpenSegment(t, source.GetRange())
-	merged, err := index.Open(index.Options{
-		FS: memfs.New(), Directory: "/index", LoadRun: func(index.SegmentID) ([]byte, error) { return reader.BuildIndexRun() },
-	}, []index.SegmentID{reader.Info().Receipt.GetSegmentID()})
+	merged, err := index.Open(index.Options{FS: memfs.New(), Directory: "/index"}, nil)
 	require.NoError(t, err)
 	defer merged.Close()
+	run, err := reader.BuildIndexRun()
+	require.NoError(t, err)
+	require.NoError(t, merged.Add(reader.Info().Receipt.GetSegmentID(), run))
 
 	expected := map[index.Key][]chain.Sequence{}
 	for _, ledger := range source.Ledgers {

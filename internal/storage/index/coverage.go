@@ -24,26 +24,25 @@ const (
 	PartHistory = iota
 	// PartRecent holds the highest ledgers, so it is all that a new ledger at the tip changes.
 	PartRecent
-	// PartRules2 and PartRules1 are indexed under those older key rules. See CountValidParts.
+	// PartRules3, PartRules2 and PartRules1 are indexed under those older key rules. See CountValidParts.
+	PartRules3
 	PartRules2
 	PartRules1
-	// PartUnstitched is searched too, but its content may not be the node's, so a miss in it proves nothing.
+	// PartUnstitched may not have the node's content, so searches ignore it. Only SearchBucket can include it.
 	PartUnstitched
+	// PartUnindexed awaits Options.LoadRun.
+	PartUnindexed
 	// PartCount is the number of parts.
 	PartCount
 )
 
 // CountValidParts returns how many of the first parts prove a miss for a key whose Key.GetMinRulesVersion is minRulesVersion.
 func CountValidParts(minRulesVersion uint32) int {
-	return PartRules2 + KeyRulesVersion - int(minRulesVersion)
+	return PartRules3 + KeyRulesVersion - int(minRulesVersion)
 }
 
-// Coverage is the ledgers that the searches of a Snapshot cover. Its parts may overlap.
+// Coverage is the ledgers of the segments of a Snapshot. Its parts may overlap.
 type Coverage [PartCount]*CoveragePart
-
-func (c *Coverage) contains(sequence chain.Sequence) bool {
-	return slices.ContainsFunc(c[:], func(part *CoveragePart) bool { return part.contains(sequence) })
-}
 
 func (p *CoveragePart) contains(sequence chain.Sequence) bool {
 	index := sort.Search(len(p.Ranges), func(i int) bool { return p.Ranges[i].Last >= sequence })
@@ -89,15 +88,7 @@ func (m *rangeMultiset) getUnion() *CoveragePart {
 	return m.union
 }
 
-func computeUnion(segments []SegmentID) *CoveragePart {
-	var ranges rangeMultiset
-	for _, id := range slices.SortedFunc(slices.Values(segments), compareSegments) {
-		ranges.add(id.Range)
-	}
-	return ranges.getUnion()
-}
-
-// coverageTable holds the ranges of the segments that have a run.
+// coverageTable holds the ranges of the segments. It also keeps those of each run.
 type coverageTable struct {
 	parts       [PartCount]rangeMultiset
 	recentStart chain.Sequence // a current range that starts below it is in PartHistory
@@ -105,18 +96,19 @@ type coverageTable struct {
 
 func (t *coverageTable) selectPart(ledgers chain.Range, owner *run, isUnstitched bool) *rangeMultiset {
 	switch {
+	case owner == nil:
+		return &t.parts[PartUnindexed]
 	case isUnstitched:
 		return &t.parts[PartUnstitched]
-	case owner.rulesVersion == 2:
-		return &t.parts[PartRules2]
 	case owner.isOutdated():
-		return &t.parts[PartRules1]
+		return &t.parts[min(CountValidParts(owner.rulesVersion)-1, PartRules1)]
 	case ledgers.First < t.recentStart:
 		return &t.parts[PartHistory]
 	}
 	return &t.parts[PartRecent]
 }
 
+// add takes a nil owner for a segment without a run.
 func (t *coverageTable) add(ledgers chain.Range, owner *run, isUnstitched bool) {
 	// The boundary stays one step behind, because short segments are replaced after the tip has passed them.
 	if start := (max(ledgers.First/recentLedgerCount, 1) - 1) * recentLedgerCount; start > t.recentStart && !isUnstitched {
@@ -127,10 +119,16 @@ func (t *coverageTable) add(ledgers chain.Range, owner *run, isUnstitched bool) 
 		t.recentStart = start
 	}
 	t.selectPart(ledgers, owner, isUnstitched).add(ledgers)
+	if owner != nil {
+		owner.selectOwned(isUnstitched).add(ledgers)
+	}
 }
 
 func (t *coverageTable) remove(ledgers chain.Range, owner *run, isUnstitched bool) {
 	t.selectPart(ledgers, owner, isUnstitched).remove(ledgers)
+	if owner != nil {
+		owner.selectOwned(isUnstitched).remove(ledgers)
+	}
 }
 
 func (t *coverageTable) getCoverage() (coverage Coverage) {
@@ -144,7 +142,7 @@ func (t *coverageTable) getCoverage() (coverage Coverage) {
 func (x *Index) SetStitched(id SegmentID, isStitched bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if owner := x.segments[id]; owner != nil && x.ctx.Err() == nil {
+	if owner, isMember := x.segments[id]; isMember && x.ctx.Err() == nil {
 		x.coverage.remove(id.Range, owner, x.unstitched[id])
 		x.coverage.add(id.Range, owner, !isStitched)
 		x.invalidateSnapshot()
@@ -157,7 +155,11 @@ func (x *Index) SetStitched(id SegmentID, isStitched bool) {
 // resetCoverage recomputes the coverage from x.segments.
 func (x *Index) resetCoverage() {
 	x.coverage = coverageTable{}
-	for _, id := range x.listSegments(func(owner *run) bool { return owner != nil }) {
+	for _, current := range x.runs {
+		current.ownedLedgers = ownedLedgers{}
+	}
+	for _, id := range x.listSegments(func(*run) bool { return true }) {
 		x.coverage.add(id.Range, x.segments[id], x.unstitched[id])
 	}
+	x.invalidateSnapshot()
 }

@@ -32,7 +32,7 @@ type run struct {
 	parityMutex wait.Mutex // held to write the parity file
 
 	referenceCount atomic.Int64
-	liveCount      int // segments that Index.segments maps to this run; guarded by Index.mutex
+	ownedLedgers
 	// isMerging is true while the run is an input of a merge; guarded by Index.mutex.
 	isMerging bool
 	// failingSince is when reads began to fail without showing damage, or zero; guarded by Index.mutex.
@@ -101,14 +101,15 @@ func (x *Index) openFiles() (unprotected []*run, _ error) {
 			x.options.Logger.Warn("rebuilding the runs of an unreadable index file", "path", path, "error", err)
 			continue
 		}
+		hasSegment := false
 		for _, id := range opened.segments {
 			owner, isMember := x.segments[id]
 			if owner == nil && (isMember || (x.options.adoptsSegment != nil && x.options.adoptsSegment(id))) {
 				x.segments[id] = opened
-				opened.liveCount++
+				hasSegment = true
 			}
 		}
-		if opened.liveCount == 0 {
+		if !hasSegment {
 			opened.release()
 			x.removeRunFiles(path)
 			continue

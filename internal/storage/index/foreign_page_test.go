@@ -22,7 +22,7 @@ func mergeHashes(t *testing.T, firstNumber, count int) (content []byte, entries 
 	require.NoError(t, err)
 	var file bytes.Buffer
 	job := newMerge([]*run{newRun(reader, nil)})
-	job.hasRemoved = []bool{false}
+	job.owned = []*CoveragePart{nil}
 	require.NoError(t, job.writeRun(t.Context(), &file))
 	return file.Bytes(), entries
 }

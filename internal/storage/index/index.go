@@ -79,12 +79,13 @@ type Index struct {
 	flushError     error              // of the latest failed merge of memory runs, until one succeeds with no other running
 	nextFileNumber uint64
 	isReloading    bool
-	reloadRetry    retryState
+	// hasLostRun is true if segments have lost their run since loadRuns has listed the pending ones.
+	hasLostRun  atomic.Bool
+	reloadRetry retryState
 }
 
-// Open opens the index of segments. It calls LoadRun only for those that the
-// files in options.Directory do not cover under the present key rules. If these
-// are at most maxForegroundLoads, it returns when each was tried once.
+// Open opens the index of segments. It reads only the directories of the files in options.Directory,
+// and calls LoadRun in the background for the segments that these do not cover under the present key rules.
 func Open(options Options, segments []SegmentID) (*Index, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
@@ -109,13 +110,9 @@ func Open(options Options, segments []SegmentID) (*Index, error) {
 			}
 		})
 	}
-	isForeground := len(x.listSegments(needsRun)) <= maxForegroundLoads
-	if isForeground {
-		x.loadRuns()
-	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.startReload(isForeground)
+	x.startReload(false)
 	x.startMerges()
 	return x, nil
 }
@@ -154,7 +151,7 @@ func (x *Index) addRun(id SegmentID, runBytes []byte, isReload bool) error {
 // attachRun makes added, which lists only id, cover that segment.
 func (x *Index) attachRun(id SegmentID, added *run) {
 	x.detachSegment(id)
-	x.segments[id], added.liveCount = added, 1
+	x.segments[id] = added
 	x.coverage.add(id.Range, added, x.unstitched[id])
 	x.runs = append(x.runs, added)
 	x.invalidateSnapshot()
@@ -173,7 +170,7 @@ func (x *Index) isMemoryFull() bool {
 	return count >= maxMemoryRunCount || sizeBytes >= maxMemoryBytes
 }
 
-// Remove excludes a segment from later snapshots. Merges drop its entries.
+// Remove excludes a segment and its entries from later snapshots, even if another segment has its ledgers. Merges drop the entries.
 func (x *Index) Remove(id SegmentID) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -183,14 +180,14 @@ func (x *Index) Remove(id SegmentID) {
 
 // detachSegment removes a segment from x.segments and from its run.
 func (x *Index) detachSegment(id SegmentID) {
-	owner := x.segments[id]
+	owner, isMember := x.segments[id]
 	delete(x.segments, id)
-	if owner == nil || x.ctx.Err() != nil {
+	if !isMember || x.ctx.Err() != nil {
 		return
 	}
 	x.coverage.remove(id.Range, owner, x.unstitched[id])
 	x.invalidateSnapshot()
-	if owner.liveCount--; owner.liveCount == 0 {
+	if owner != nil && owner.countOwned() == 0 {
 		x.retireRun(owner)
 	}
 }

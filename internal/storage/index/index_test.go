@@ -107,7 +107,15 @@ func openTestIndex(t failer, fileSystem vfs.FS, segments []SegmentID) *testIndex
 		ReportDamage: func(error) { x.damageCount.Add(1) },
 	}, segments)
 	require.NoError(t, err)
+	x.waitUntilPending(0)
 	return x
+}
+
+// waitUntilPending waits until at most count segments need a run.
+func (x *Index) waitUntilPending(count int) {
+	for x.CountPendingSegments() > count {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // waitUntilIdle waits for the end of all merges and reloads.
@@ -389,6 +397,7 @@ func TestUnloadableSegmentStaysOutsideTheCoverage(t *testing.T) {
 	}}, segments)
 	require.NoError(t, err)
 	defer x.Close()
+	x.waitUntilPending(1)
 	checkIndex(t, &testIndex{Index: x}, []SegmentID{segments[0], segments[2]})
 	require.NoError(t, x.Add(segments[1], buildTestRun(segments[1])))
 	checkIndex(t, &testIndex{Index: x}, segments)
@@ -451,10 +460,10 @@ func TestFullDiskBoundsMemoryAndRecovers(t *testing.T) {
 }
 
 func listCurrentRanges(snapshot *Snapshot) []chain.Range {
-	var segments []SegmentID
+	var ranges rangeMultiset
 	coverage := snapshot.GetCoverage()
 	for _, ledgers := range slices.Concat(coverage[PartHistory].Ranges, coverage[PartRecent].Ranges) {
-		segments = append(segments, SegmentID{Range: ledgers})
+		ranges.add(ledgers)
 	}
-	return computeUnion(segments).Ranges
+	return ranges.getUnion().Ranges
 }

@@ -13,7 +13,7 @@ import (
 
 // KeyRulesVersion identifies the keys that Builder derives from a ledger. A run
 // that was built under another version is rebuilt.
-const KeyRulesVersion = 3
+const KeyRulesVersion = 4
 
 // Key is a search key. Prefix is 3 bits of kind and 61 bits of a SHA-256
 // digest, so a hit is a candidate that the caller confirms against the ledger.

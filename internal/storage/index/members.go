@@ -89,10 +89,10 @@ func (s *Snapshot) SearchMembers(list List, after uint64, within chain.Range, li
 	if err != nil {
 		return nil, err
 	}
-	search := memberSearch{snapshot: s, list: list, prefix: start.Key.Prefix, within: within, scans: make([]memberScan, len(runs))}
+	search := memberSearch{list: list, prefix: start.Key.Prefix, within: within, scans: make([]memberScan, len(runs))}
 	for i, current := range runs {
 		scan := &search.scans[i]
-		scan.cursor = newCursor(current.runReader, false)
+		*scan = memberScan{cursor: newCursor(current.runReader, false), run: current}
 		defer scan.release()
 		search.updateHead(scan, scan.seekAtOrAbove(&start))
 	}
@@ -109,9 +109,9 @@ func (s *Snapshot) SearchMembers(list List, after uint64, within chain.Range, li
 			memberCount++
 		}
 	}
-	for i, scan := range search.scans {
+	for _, scan := range search.scans {
 		if scan.err != nil {
-			return nil, s.index.handleReadError(runs[i], scan.err)
+			return nil, s.index.handleReadError(scan.run.run, scan.err)
 		}
 	}
 	page.Events = sortEvents(page.Events)
@@ -120,15 +120,15 @@ func (s *Snapshot) SearchMembers(list List, after uint64, within chain.Range, li
 
 // memberSearch merges the members that several runs have in one List.
 type memberSearch struct {
-	snapshot *Snapshot
-	list     List
-	prefix   uint64
-	within   chain.Range
-	scans    []memberScan
+	list   List
+	prefix uint64
+	within chain.Range
+	scans  []memberScan
 }
 
 type memberScan struct {
 	*cursor
+	run  runView
 	head uint64 // the current member, or 0 at the end of the list
 }
 
@@ -156,7 +156,10 @@ func (m *memberSearch) appendEvents(events []MemberEvent, member uint64) []Membe
 	for i := range m.scans {
 		for scan := &m.scans[i]; scan.head == member; {
 			entry := *scan.getEntry()
-			isSelected := m.within.Contains(entry.Ledger) && m.snapshot.covered.contains(entry.Ledger)
+			isSelected := m.within.Contains(entry.Ledger) && scan.run.isValidLedger(entry.Ledger)
+			if scan.run.isOutdated() && entry.Flags&flagRemoved != 0 {
+				entry.Flags |= flagRepeated // Such a run may have the removals of a segment that has left, so they exclude no member.
+			}
 			if isSelected {
 				events = append(events, MemberEvent{Member: member, Ledger: entry.Ledger, Flags: entry.Flags})
 				union |= entry.Flags

@@ -93,20 +93,39 @@ func (x *Index) startMerges() {
 	x.requiredBytes.Store(requiredBytes)
 	idleRuns := slices.DeleteFunc(slices.Clone(x.runs), func(current *run) bool { return current.isMerging })
 	for tier, inputs := range selectMergeInputs(idleRuns) {
-		if inputs.isFull && x.mergeCounts[tier] < x.getMergeLimit(tier) {
-			x.startMerge(tier, inputs)
+		if !inputs.isFull || x.mergeCounts[tier] >= x.getMergeLimit(tier) {
+			continue
+		}
+		if disjoint := selectDisjointInputs(idleRuns, tier); len(disjoint.runs) > 0 {
+			x.startMerge(tier, disjoint)
 		}
 	}
+}
+
+// selectDisjointInputs returns those of runs that the next merge of a full tier takes. Their segments do not overlap. Files wait
+// until such a group is full. Runs in memory do not, since Add waits for them.
+func selectDisjointInputs(runs []*run, tier int) (selected mergeInputs) {
+	tierRuns := slices.DeleteFunc(slices.Clone(runs), func(current *run) bool { return current.getTier() != tier })
+	for _, group := range groupDisjointRuns(tierRuns) {
+		inputs := selectMergeInputs(group)[tier]
+		if inputs.isFull {
+			return inputs
+		}
+		if tier == memoryTier && inputs.sizeBytes > selected.sizeBytes {
+			selected = inputs
+		}
+	}
+	return selected
 }
 
 // merge is the rewrite of several runs as one file.
 type merge struct {
 	inputs   []*run
 	segments []SegmentID // that the inputs covered at the start
-	// hasRemoved marks the inputs that also hold entries of other segments.
-	hasRemoved []bool
-	damaged    *run   // the input that could not be read
-	salt       uint32 // of the output
+	// owned has the ledgers of those segments for each input, or nil if the input has no other entries.
+	owned   []*CoveragePart
+	damaged *run   // the input that could not be read
+	salt    uint32 // of the output
 }
 
 func newMerge(inputs []*run) *merge { return &merge{inputs: inputs, salt: generateSalt()} }
@@ -118,13 +137,18 @@ func (x *Index) startMerge(tier int, inputs mergeInputs) {
 	for _, input := range job.inputs {
 		input.referenceCount.Add(1)
 		input.isMerging = true
-		job.hasRemoved = append(job.hasRemoved, input.liveCount < len(input.segments))
+		var owned *CoveragePart
+		if input.file == nil || input.countOwned() < len(input.segments) { // Nothing has checked the ledgers of an uploaded run.
+			owned = input.computeOwned()
+		}
+		job.owned = append(job.owned, owned)
 		for _, id := range input.segments {
 			if x.segments[id] == input {
 				job.segments = append(job.segments, id)
 			}
 		}
 	}
+	slices.SortFunc(job.segments, compareSegments)
 	number := x.nextFileNumber
 	x.nextFileNumber++
 	x.mergeCounts[tier]++
@@ -177,7 +201,7 @@ func (x *Index) commitMerge(tier int, job *merge, output *run) {
 		// A segment may have been removed, or removed and added, since the start.
 		if slices.Contains(job.inputs, x.segments[id]) {
 			x.segments[id] = output
-			output.liveCount++
+			output.selectOwned(x.unstitched[id]).add(id.Range)
 		}
 	}
 	x.runs = append(x.runs, output)
@@ -185,7 +209,7 @@ func (x *Index) commitMerge(tier int, job *merge, output *run) {
 	for _, input := range job.inputs {
 		x.retireRun(input)
 	}
-	if output.liveCount == 0 {
+	if output.countOwned() == 0 {
 		x.retireRun(output)
 	}
 }
@@ -195,9 +219,9 @@ func (m *merge) writeRun(ctx context.Context, output io.Writer) error {
 	for i, input := range m.inputs {
 		readers[i] = input.runReader
 	}
-	covered, writer, entryCount := computeUnion(m.segments), runWriter{output: output, salt: m.salt}, 0
+	writer, entryCount := runWriter{output: output, salt: m.salt}, 0
 	failed, err := visitEntries(readers, &Entry{}, &endEntry, func(entry *Entry, source int) bool {
-		if !m.hasRemoved[source] || covered.contains(entry.Ledger) {
+		if owned := m.owned[source]; owned == nil || owned.contains(entry.Ledger) {
 			writer.addEntry(entry)
 		}
 		entryCount++

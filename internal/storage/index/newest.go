@@ -45,11 +45,12 @@ func (s KeySet) Contains(key Key) bool {
 
 // SearchNewest returns the newest covered ledger at or below asOf of each key of keySets. Its cost depends on the
 // number of keys, not on their entries. Sets in the order of their prefixes share the reads of filters and fences.
+// As in Search, each result is a candidate that the caller confirms.
 func (s *Snapshot) SearchNewest(keySets []KeySet, asOf chain.Sequence) (map[Key]chain.Sequence, error) {
 	newest, within := make(map[Key]chain.Sequence, len(keySets)), chain.Range{First: 1, Last: asOf}
 	var buffer []byte
 	var candidates []KeySet
-	for _, current := range slices.SortedFunc(slices.Values(s.runs), func(a, b *run) int { return cmp.Compare(b.span.Last, a.span.Last) }) {
+	for _, current := range slices.SortedFunc(slices.Values(s.runs), func(a, b runView) int { return cmp.Compare(b.span.Last, a.span.Last) }) {
 		candidates = candidates[:0]
 		for _, keys := range keySets {
 			isFinal := keys.FixedWords == len(keys.Key.Suffix) && newest[keys.Key] >= current.span.Last
@@ -58,9 +59,9 @@ func (s *Snapshot) SearchNewest(keySets []KeySet, asOf chain.Sequence) (map[Key]
 			}
 		}
 		scan := newCursor(current.runReader, false)
-		err := current.visitMatches(&buffer, candidates, func(keys KeySet) error { return s.collectNewest(scan, keys, asOf, newest) })
+		err := current.visitMatches(&buffer, candidates, func(keys KeySet) error { return current.collectNewest(scan, keys, asOf, newest) })
 		if scan.release(); err != nil {
-			return nil, s.index.handleReadError(current, err)
+			return nil, s.index.handleReadError(current.run, err)
 		}
 	}
 	return newest, nil
@@ -68,7 +69,7 @@ func (s *Snapshot) SearchNewest(keySets []KeySet, asOf chain.Sequence) (map[Key]
 
 // collectNewest scans keys backward and seeks over the entries of each key
 // that are above asOf or below its newest change.
-func (s *Snapshot) collectNewest(scan *cursor, keys KeySet, asOf chain.Sequence, newest map[Key]chain.Sequence) error {
+func (v runView) collectNewest(scan *cursor, keys KeySet, asOf chain.Sequence, newest map[Key]chain.Sequence) error {
 	target := Entry{Key: keys.Key, Ledger: asOf}
 	for word := max(keys.FixedWords, 0); word < len(target.Key.Suffix); word++ {
 		target.Key.Suffix[word] = math.MaxUint64
@@ -78,7 +79,7 @@ func (s *Snapshot) collectNewest(scan *cursor, keys KeySet, asOf chain.Sequence,
 		switch {
 		case entry.Ledger > asOf:
 			isValid = scan.seekAtOrBelow(&Entry{Key: entry.Key, Ledger: asOf})
-		case !s.covered.contains(entry.Ledger):
+		case !v.isValidLedger(entry.Ledger):
 			isValid = scan.movePrevious()
 		default:
 			newest[entry.Key] = max(newest[entry.Key], entry.Ledger)
@@ -104,13 +105,13 @@ func (s *Snapshot) SearchHolders(asset ledgerview.Asset, after Holder, asOf chai
 			if len(holders) == limit && CompareHolders(entry.Key.Suffix, holders[limit-1]) > 0 {
 				break
 			}
-			if entry.Ledger <= asOf && s.covered.contains(entry.Ledger) && (len(found) == 0 || found[len(found)-1] != entry.Key.Suffix) {
+			if entry.Ledger <= asOf && current.isValidLedger(entry.Ledger) && (len(found) == 0 || found[len(found)-1] != entry.Key.Suffix) {
 				found = append(found, entry.Key.Suffix)
 			}
 		}
 		err := scan.err
 		if scan.release(); err != nil {
-			return nil, s.index.handleReadError(current, err)
+			return nil, s.index.handleReadError(current.run, err)
 		}
 		holders = MergeHolders(holders, found, limit)
 	}

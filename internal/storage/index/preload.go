@@ -14,7 +14,8 @@ func (x *Index) Preload(ctx context.Context, limitBytes int64) {
 	snapshot := x.Acquire()
 	defer snapshot.Release()
 	var buffer []byte
-	for _, current := range slices.SortedFunc(slices.Values(snapshot.runs), func(a, b *run) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) }) {
+	compareSizes := func(a, b runView) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) }
+	for _, current := range slices.SortedFunc(slices.Values(snapshot.runs), compareSizes) {
 		for i := 0; current.file != nil && i < len(current.partitions); i++ {
 			row := &current.partitions[i]
 			sizeBytes := row.getFenceBytes() + int(row.filterLineCount)*filterLineBytes

@@ -9,19 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"ledgersync/internal/platform/machine"
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/storage/vfs"
 )
 
-const (
-	// maxForegroundLoads bounds the runs that Open waits for. It exceeds those that a restart loses from memory.
-	maxForegroundLoads = 256
-	// unreadableTimeout is how long the reads of a file fail before a replacement is built.
-	unreadableTimeout = vfs.RecoveryTimeout
-)
+// unreadableTimeout is how long the reads of a file fail before a replacement is built.
+const unreadableTimeout = vfs.RecoveryTimeout
 
 // isDamage tells wrong or deleted content from a failed read, which may succeed later.
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
@@ -52,6 +44,7 @@ func (x *Index) handleReadError(failed *run, cause error) error {
 		}
 		x.resetCoverage()
 		x.retireRun(failed)
+		x.hasLostRun.Store(true)
 		isRebuilding = true
 	case failed.hasFailed:
 	case isDamage(cause), !failed.failingSince.IsZero() && time.Since(failed.failingSince) > unreadableTimeout:
@@ -81,83 +74,6 @@ func (x *Index) canReopen(current *run) bool {
 		reopened.release()
 	}
 	return !isDamage(err)
-}
-
-// needsRun reports whether a segment of owner, which may be nil, awaits LoadRun.
-func needsRun(owner *run) bool { return owner == nil || owner.needsRebuild() }
-
-// listSegments returns the segments whose run matches, in ascending order.
-func (x *Index) listSegments(matches func(owner *run) bool) (segments []SegmentID) {
-	for id, owner := range x.segments {
-		if matches(owner) {
-			segments = append(segments, id)
-		}
-	}
-	slices.SortFunc(segments, compareSegments)
-	return segments
-}
-
-// CountPendingSegments returns the number of segments whose run is not built yet.
-func (x *Index) CountPendingSegments() int {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	count := len(x.segments)
-	for _, current := range x.runs {
-		if !current.needsRebuild() {
-			count -= current.liveCount
-		}
-	}
-	return count
-}
-
-// startReload loads runs in the background until no segment needs one.
-func (x *Index) startReload(isDelayed bool) {
-	if x.isReloading || len(x.listSegments(needsRun)) == 0 {
-		return
-	}
-	x.isReloading = true
-	var delay time.Duration
-	if isDelayed {
-		delay = x.reloadRetry.increaseDelay()
-	}
-	x.background.Go(func() {
-		if !wait.Sleep(x.ctx, delay) {
-			return
-		}
-		x.loadRuns()
-		x.mutex.Lock()
-		defer x.mutex.Unlock()
-		x.isReloading = false
-		x.startReload(true)
-	})
-}
-
-// loadRuns calls LoadRun once for each segment that needs a run. It leaves half of the cores to queries.
-func (x *Index) loadRuns() {
-	x.mutex.Lock()
-	pending := x.listSegments(needsRun)
-	x.mutex.Unlock()
-	var group errgroup.Group
-	group.SetLimit(max(machine.GetCoreCount()/2, 1))
-	for _, id := range pending {
-		if x.ctx.Err() != nil {
-			break
-		}
-		if x.options.LoadRun == nil {
-			x.Remove(id)
-			continue
-		}
-		group.Go(func() error {
-			runBytes, err := x.options.LoadRun(id)
-			if err != nil {
-				return fmt.Errorf("load index run of segment %s: %w", id.Range, err)
-			}
-			return x.addRun(id, runBytes, true)
-		})
-	}
-	if err := group.Wait(); err != nil && x.ctx.Err() == nil {
-		x.options.Logger.Warn("segments remain outside the index", "error", err)
-	}
 }
 
 // Scrub rereads every run and parity file from its path and verifies all checksums. It repairs

@@ -37,7 +37,7 @@ func newSingleRunSnapshot(t *testing.T, entries []Entry) (*Snapshot, *countingRe
 		t.Fatalf("expected at least 3 partitions, actual %d", len(reader.partitions))
 	}
 	source.readCount = 0
-	return &Snapshot{runs: []*run{newRun(reader, []SegmentID{{Range: allLedgers}})}, covered: newTestCoverage(allLedgers)}, source
+	return &Snapshot{runs: []runView{newTestView(reader, allLedgers)}}, source
 }
 
 func TestLargeRunFindsEveryKeyAndFiltersAbsentOnes(t *testing.T) {
@@ -114,9 +114,9 @@ func FuzzRun(f *testing.F) {
 			for isValid {
 				isValid = scan.moveNext()
 			}
-			snapshot := &Snapshot{covered: newTestCoverage(allLedgers)}
+			view := newTestView(reader, allLedgers)
 			err = errors.Join(scan.err, reader.verifyFilters(io.Discard),
-				snapshot.collectNewest(newCursor(reader, false), NewTrustLineSet(getTestHash(2)), 5, map[Key]chain.Sequence{}))
+				view.collectNewest(newCursor(reader, false), NewTrustLineSet(getTestHash(2)), 5, map[Key]chain.Sequence{}))
 		}
 		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, errNewerRules) {
 			t.Fatalf("unclassified error: %v", err)
@@ -196,13 +196,15 @@ func BenchmarkIndex(b *testing.B) {
 	}
 }
 
-func newTestCoverage(ledgers chain.Range) Coverage {
-	return Coverage{{Ranges: []chain.Range{ledgers}}, {}, {}, {}, {}}
+func newTestView(reader *runReader, ledgers chain.Range) runView {
+	source := newRun(reader, []SegmentID{{Range: ledgers}})
+	source.stitched.add(ledgers)
+	return newRunView(source)
 }
 
 // TestRunHasTheBytesOfItsRulesVersion pins the output of the writer, and that a merge writes the same entries alike.
 func TestRunHasTheBytesOfItsRulesVersion(t *testing.T) {
-	const expected = "8fa9fc9e9fabe7609c9fcec12ce079ab345edd50caab8a03598d96abbd90ca6d"
+	const expected = "7a4fb7b3d0507f4003b334197a096f4b626a68d28575f459e8c45fa6c5da829c"
 	whole := buildTestRun(SegmentID{Range: chain.Range{First: 1, Last: 32_000}})
 	if actual := fmt.Sprintf("%x", sha256.Sum256(whole)); actual != expected {
 		t.Errorf("SHA-256 of the run: expected %s, actual %s", expected, actual)
@@ -212,7 +214,7 @@ func TestRunHasTheBytesOfItsRulesVersion(t *testing.T) {
 		encoded := buildTestRun(SegmentID{Range: chain.Range{First: chain.Sequence(1 + 1600*part), Last: chain.Sequence(min(1700+1600*part, 32_000))}})
 		reader, _, err := openRun(bytes.NewReader(encoded), int64(len(encoded)))
 		require.NoError(t, err)
-		job.inputs, job.hasRemoved = append(job.inputs, newRun(reader, nil)), append(job.hasRemoved, false)
+		job.inputs, job.owned = append(job.inputs, newRun(reader, nil)), append(job.owned, nil)
 	}
 	var merged bytes.Buffer
 	if err := job.writeRun(t.Context(), &merged); err != nil || !bytes.Equal(merged.Bytes(), whole) {

@@ -69,7 +69,7 @@ type EntryPage struct {
 
 // ReadPage returns the first entries of request among the stitched ledgers that are indexed under the present rules.
 func (s *Snapshot) ReadPage(request *PageRequest) (*EntryPage, error) {
-	var runs []*run
+	var runs []runView
 	var readers []*runReader
 	for _, current := range s.runs {
 		if !current.isOutdated() && current.isSearchable(Key{}, request.Within) {
@@ -78,19 +78,18 @@ func (s *Snapshot) ReadPage(request *PageRequest) (*EntryPage, error) {
 	}
 	var encoded bytes.Buffer
 	page, writer, scannedCount := &EntryPage{Next: request.End}, runWriter{output: &encoded}, 0
-	failed, err := visitEntries(readers, &request.Start, &request.End, func(entry *Entry, _ int) bool {
+	failed, err := visitEntries(readers, &request.Start, &request.End, func(entry *Entry, source int) bool {
 		if scannedCount++; scannedCount > maxPageEntries {
 			page.Next = *entry
 			return false
 		}
-		ledger := entry.Ledger
-		if request.Within.Contains(ledger) && (s.covered[PartHistory].contains(ledger) || s.covered[PartRecent].contains(ledger)) {
+		if request.Within.Contains(entry.Ledger) && runs[source].isValidLedger(entry.Ledger) {
 			writer.addEntry(entry)
 		}
 		return true
 	})
 	if err != nil {
-		return nil, s.index.handleReadError(runs[failed], err)
+		return nil, s.index.handleReadError(runs[failed].run, err)
 	}
 	err = writer.finish(nil)
 	page.Run = encoded.Bytes()
@@ -170,7 +169,7 @@ func (w *runWriter) addPages(pages []*EntryPage, request *PageRequest) (next Ent
 
 // GetLastContiguous returns the last ledger up to which s covers every ledger under the present rules, or 0.
 func (s *Snapshot) GetLastContiguous() (last chain.Sequence) {
-	for _, part := range s.covered[:PartRules2] {
+	for _, part := range s.covered[:PartRules3] {
 		for _, ledgers := range part.Ranges {
 			if ledgers.First <= last+1 {
 				last = max(last, ledgers.Last)

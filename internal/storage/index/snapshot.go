@@ -2,7 +2,6 @@ package index
 
 import (
 	"iter"
-	"slices"
 	"sync/atomic"
 
 	"ledgersync/internal/stellar/chain"
@@ -23,7 +22,7 @@ const (
 // starts its rebuild; the caller may retry with a new Snapshot.
 type Snapshot struct {
 	index          *Index
-	runs           []*run
+	runs           []runView
 	covered        Coverage
 	referenceCount atomic.Int64
 }
@@ -34,10 +33,11 @@ func (x *Index) Acquire() *Snapshot {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.snapshot == nil {
-		x.snapshot = &Snapshot{index: x, runs: slices.Clone(x.runs), covered: x.coverage.getCoverage()}
+		x.snapshot = &Snapshot{index: x, runs: make([]runView, len(x.runs)), covered: x.coverage.getCoverage()}
 		x.snapshot.referenceCount.Store(1)
-		for _, current := range x.runs {
+		for i, current := range x.runs {
 			current.referenceCount.Add(1)
+			x.snapshot.runs[i] = newRunView(current)
 		}
 	}
 	x.snapshot.referenceCount.Add(1)
@@ -60,7 +60,7 @@ func (s *Snapshot) Release() {
 	}
 }
 
-// GetCoverage returns exactly the ledgers that the searches of s cover.
+// GetCoverage returns the ledgers of s. Its searches cover exactly the parts before PartUnstitched.
 func (s *Snapshot) GetCoverage() Coverage { return s.covered }
 
 // isSearchable reports whether the run overlaps a range, and was written under the present rules for key.
@@ -69,8 +69,8 @@ func (r *run) isSearchable(key Key, within chain.Range) bool {
 }
 
 // selectRuns returns the runs that may have an entry with the prefix of key within a range.
-func (s *Snapshot) selectRuns(key Key, within chain.Range) ([]*run, error) {
-	var selected []*run
+func (s *Snapshot) selectRuns(key Key, within chain.Range) ([]runView, error) {
+	var selected []runView
 	var buffer []byte
 	for _, current := range s.runs {
 		if !current.isSearchable(key, within) {
@@ -78,7 +78,7 @@ func (s *Snapshot) selectRuns(key Key, within chain.Range) ([]*run, error) {
 		}
 		isCandidate, err := current.mayContain(&buffer, key.getStored(current.rulesVersion).Prefix)
 		if err != nil {
-			return nil, s.index.handleReadError(current, err)
+			return nil, s.index.handleReadError(current.run, err)
 		}
 		if isCandidate {
 			selected = append(selected, current)
@@ -96,8 +96,17 @@ func (s *Snapshot) Search(key Key, within chain.Range, order Order) iter.Seq2[ch
 
 // SearchUnion is Search for the ledgers that have an entry for any of keys.
 func (s *Snapshot) SearchUnion(keys []Key, within chain.Range, order Order) iter.Seq2[chain.Sequence, error] {
+	return searchKeys(ledgerSearch{snapshot: s, within: within, order: order}, keys)
+}
+
+// SearchBucket is an ascending Search for a bucket. Its hash proves a bucket, so the caller may include the unstitched segments.
+func (s *Snapshot) SearchBucket(hash chain.Hash, within chain.Range, includesUnstitched bool) iter.Seq2[chain.Sequence, error] {
+	return searchKeys(ledgerSearch{snapshot: s, within: within, includesUnstitched: includesUnstitched}, []Key{NewBucketKey(hash)})
+}
+
+func searchKeys(template ledgerSearch, keys []Key) iter.Seq2[chain.Sequence, error] {
 	return func(yield func(chain.Sequence, error) bool) {
-		search := ledgerSearch{snapshot: s, within: within, order: order}
+		search := template
 		defer search.release()
 		var err error
 		for i := 0; i < len(keys) && err == nil; i++ {
@@ -114,16 +123,17 @@ func (s *Snapshot) SearchUnion(keys []Key, within chain.Range, order Order) iter
 
 // ledgerSearch merges the ledgers that several runs have for several keys.
 type ledgerSearch struct {
-	snapshot *Snapshot
-	within   chain.Range
-	order    Order
-	scans    []keyScan
+	snapshot           *Snapshot
+	within             chain.Range
+	order              Order
+	includesUnstitched bool
+	scans              []keyScan
 }
 
 // keyScan reads the entries of one key in one run.
 type keyScan struct {
 	*cursor
-	run   *run
+	run   runView
 	end   Entry          // the stored key, and the end of the range in the order of the search
 	flags Flags          // 0 selects every entry
 	head  chain.Sequence // the next ledger, or 0 if there is none
@@ -161,7 +171,7 @@ func (l *ledgerSearch) updateHead(scan *keyScan, isValid bool) error {
 		isValid = scan.skipUnflagged(scan.flags, l.order, &scan.end)
 	}
 	if scan.head = 0; scan.err != nil {
-		return l.snapshot.index.handleReadError(scan.run, scan.err)
+		return l.snapshot.index.handleReadError(scan.run.run, scan.err)
 	}
 	if isValid && scan.getEntry().Key == scan.end.Key && l.within.Contains(scan.getEntry().Ledger) {
 		scan.head = scan.getEntry().Ledger
@@ -181,7 +191,7 @@ func (l *ledgerSearch) visitLedgers(visit func(chain.Sequence) bool) error {
 				next = head
 			}
 		}
-		if next == 0 || (l.snapshot.covered.contains(next) && !visit(next)) {
+		if next == 0 || (l.hasValidHead(next) && !visit(next)) {
 			return nil
 		}
 		for i := range l.scans {
@@ -192,4 +202,18 @@ func (l *ledgerSearch) visitLedgers(visit func(chain.Sequence) bool) error {
 			}
 		}
 	}
+}
+
+// hasValidHead reports whether a scan is at ledger, with an entry that counts.
+func (l *ledgerSearch) hasValidHead(ledger chain.Sequence) bool {
+	for i := range l.scans {
+		scan := &l.scans[i]
+		if scan.head != ledger {
+			continue
+		}
+		if scan.run.isValidLedger(ledger) || (l.includesUnstitched && scan.run.unstitchedLedgers.contains(ledger)) {
+			return true
+		}
+	}
+	return false
 }

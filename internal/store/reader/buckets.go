@@ -9,7 +9,6 @@ import (
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/derivation"
 	"ledgersync/internal/store/segmentstore"
@@ -48,7 +47,7 @@ var findBucketOperation = operation[findBucketRequest, BucketLocation]{"FindBuck
 
 func (e execution) findBucket(request *findBucketRequest) (*BucketLocation, error) {
 	var location BucketLocation
-	for checkpoint, err := range e.snapshot.Search(index.NewBucketKey(request.Hash), request.Within, index.Ascending) {
+	for checkpoint, err := range e.snapshot.SearchBucket(request.Hash, request.Within, request.Scope == segmentstore.ScopeAll) {
 		if err == nil {
 			err = e.segments.ReadInScope(request.Scope, checkpoint, func(source *segment.Reader) (err error) {
 				location.BucketInfo, err = source.FindBucket(request.Hash)

@@ -46,9 +46,18 @@ func (c *storeCoverage) contains(sequence chain.Sequence) bool {
 	return slices.ContainsFunc(c[:], func(part *coverage) bool { return part.findRunEnd(sequence) != 0 })
 }
 
-// hasUnstitched reports whether the store holds sequence in a segment that it has not marked as stitched. c may be nil.
-func (c *storeCoverage) hasUnstitched(sequence chain.Sequence) bool {
-	return c != nil && c[index.PartUnstitched].findRunEnd(sequence) != 0
+// explainDelay returns why the store is about to serve sequence, or nil. c may be nil.
+func (c *storeCoverage) explainDelay(sequence chain.Sequence) error {
+	if c == nil {
+		return nil
+	}
+	if c[index.PartUnstitched].findRunEnd(sequence) != 0 {
+		return errUnmarked
+	}
+	if unindexed := c[index.PartUnindexed]; unindexed.findRunEnd(sequence) != 0 && unindexed.countRanges() <= maxAwaitedSegments {
+		return errUnindexed
+	}
+	return nil
 }
 
 // versionedSearch is implemented by a request that runs of older key rules may answer.
@@ -131,6 +140,15 @@ func parseCoverage(encoded []byte, size chain.SegmentSize) (*coverage, error) {
 
 func intersectRanges(a, b chain.Range) chain.Range {
 	return chain.Range{First: max(a.First, b.First), Last: min(a.Last, b.Last)}
+}
+
+// countRanges returns the number of aligned ranges that c covers entirely, plus that of its partial ranges.
+func (c *coverage) countRanges() int {
+	count := len(c.partialRanges)
+	for _, word := range c.fullWords {
+		count += bits.OnesCount64(word)
+	}
+	return count
 }
 
 // findRunEnd returns the last ledger of the covered run that contains sequence, or 0.

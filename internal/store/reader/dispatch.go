@@ -18,7 +18,7 @@ const (
 	// firstAttemptTimeout is when the stores that missed or failed are asked again although another is still silent.
 	// A later attempt keeps its call to the silent peer, and asks the others again at this interval.
 	firstAttemptTimeout = readTimeout / 5
-	// markTimeout is how long a read waits for a holder to learn that its segment is stitched.
+	// markTimeout is how long a read waits for a holder to learn that its segment is stitched, or to index it after a restart.
 	// The watermark needs only a majority of the stores, so a client can hear of it first.
 	markTimeout = leaderTimeout
 	// avoidDuration is how long a peer that failed is asked last.
@@ -32,17 +32,29 @@ const (
 // between the replies of two stores is missed by one attempt.
 var retryDelays = []time.Duration{10 * time.Millisecond, 100 * time.Millisecond}
 
-var errUnmarked = errors.New("a store holds a segment with it that the leader has not confirmed")
+// maxAwaitedSegments bounds the unindexed segments of a store for which a search waits. It exceeds those that a restart loses from memory.
+const maxAwaitedSegments = 256
 
-// explainMiss adds errUnmarked to cause if a store has sequence in a segment that it may be about to mark as stitched.
+// A read waits up to markTimeout while its error matches errDelayed.
+var (
+	errDelayed   = errors.New("a store holds a segment with it")
+	errUnmarked  = fmt.Errorf("%w that the leader has not confirmed", errDelayed)
+	errUnindexed = fmt.Errorf("%w that is being indexed", errDelayed)
+)
+
+// explainMiss adds an errDelayed to cause if a store has sequence in a segment that it may be about to mark as stitched, or to index.
 func (r *Reader) explainMiss(local *localStore, sequence chain.Sequence, cause error) error {
 	snapshot := local.segments.AcquireIndex()
 	defer snapshot.Release()
 	own, _ := local.getCoverage(snapshot) // nil after an error
-	if own.hasUnstitched(sequence) || slices.ContainsFunc(*r.peers.Load(), func(p *peer) bool {
-		return p.isConnected.Load() && p.coverage.Load().hasUnstitched(sequence)
-	}) {
-		return fmt.Errorf("%w; %w", cause, errUnmarked)
+	delay := own.explainDelay(sequence)
+	for _, current := range *r.peers.Load() {
+		if delay == nil && current.isConnected.Load() {
+			delay = current.coverage.Load().explainDelay(sequence)
+		}
+	}
+	if delay != nil {
+		return fmt.Errorf("%w; %w", cause, delay)
 	}
 	return cause
 }
@@ -57,8 +69,8 @@ func (r *Reader) runAttempts(ctx context.Context, attempt func(local *localStore
 	err = attempt(local, start.Add(firstAttemptTimeout))
 	var previousErr error
 	for retryCount := 0; err != nil && ctx.Err() == nil && time.Since(start) < readTimeout; retryCount++ {
-		// A mark can arrive between a miss and explainMiss, so the first miss without errUnmarked is not final.
-		awaitsMark := errors.Is(err, errUnmarked) || errors.Is(previousErr, errUnmarked)
+		// A mark can arrive between a miss and explainMiss, so the first miss without errDelayed is not final.
+		awaitsMark := errors.Is(err, errDelayed) || errors.Is(previousErr, errDelayed)
 		if retryCount >= len(retryDelays) && (!awaitsMark || time.Since(start) >= markTimeout) {
 			break
 		}

@@ -20,6 +20,8 @@ type membersRequest struct {
 	Limit  int
 }
 
+func (*membersRequest) getMinRulesVersion() uint32 { return 3 }
+
 var searchMembersOperation = operation[membersRequest, index.MemberPage]{"SearchMembers", execution.searchMembers}
 
 func (e execution) searchMembers(request *membersRequest) (*index.MemberPage, error) {

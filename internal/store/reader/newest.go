@@ -61,7 +61,7 @@ func (r *Reader) SearchNewestAfterGap(ctx context.Context, keySets []index.KeySe
 	if within.Count() == 0 {
 		return newest, 0, nil
 	}
-	// A segment that its store is about to mark as stitched is no gap. If the mark does not come, gap has the result.
+	// A segment that its store is about to mark as stitched or to index is no gap. If that takes too long, gap has the result.
 	_ = r.runAttempts(ctx, func(local *localStore, _ time.Time) error {
 		attempt := searchAttempt[newestRequest, newestReply]{
 			operation: searchNewestOperation, request: request, merge: merge, required: within, skipsUnhealthy: true,
@@ -71,8 +71,8 @@ func (r *Reader) SearchNewestAfterGap(ctx context.Context, keySets []index.KeySe
 			return nil
 		}
 		gap = attempt.covered.findLastGap(within)
-		if slices.ContainsFunc(attempt.replies, func(covered *storeCoverage) bool { return covered.hasUnstitched(gap) }) {
-			return errUnmarked
+		if slices.ContainsFunc(attempt.replies, func(covered *storeCoverage) bool { return covered.explainDelay(gap) != nil }) {
+			return errDelayed
 		}
 		return nil
 	})

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,9 +90,8 @@ type Store struct {
 
 	// rangeMutexes serializes the additions and removals within an aligned range.
 	rangeMutexes [1024]wait.Mutex
-	// A segment cannot be removed from an index that is still opening, so until isOpen its error is kept.
-	isOpen     atomic.Bool
-	openErrors sync.Map
+	// opened is closed once index is set. Until then, buildRun could not remove a damaged segment from it.
+	opened chan struct{}
 	// hasNewFound is true if a file has moved to FoundDirectoryName since TakeHasNewFound.
 	hasNewFound atomic.Bool
 	// hasUncheckedFormat is true if a member may lack entry.isCurrentFormat.
@@ -113,12 +111,12 @@ func (r problemReporter) report(ledgers *chain.Range, err error) {
 }
 
 // Open opens or creates the segment and index directories. The caller holds the
-// lock of options.Directory.
+// lock of options.Directory. The segments that the index files lack are indexed in the background.
 func Open(options Options) (*Store, error) {
 	s := &Store{
 		options: options, problems: options.ReportProblem, files: newSegmentFiles(options.FS, options.Directory, options.Identity),
 		handles:  newHandleCache(cmp.Or(options.MaxOpenFiles, min(defaultMaxOpenFiles, max(machine.GetDescriptorLimit()/4, 1)))),
-		suspects: newSuspectSet(), orphanTimeout: orphanTimeout,
+		suspects: newSuspectSet(), opened: make(chan struct{}), orphanTimeout: orphanTimeout,
 	}
 	s.hasUncheckedFormat.Store(true)
 	s.Foreign = &ForeignDirectory{files: s.files, problems: s.problems}
@@ -150,10 +148,7 @@ func Open(options Options) (*Store, error) {
 			s.index.SetStitched(held.id, false)
 		}
 	}
-	s.isOpen.Store(true)
-	for held, cause := range s.openErrors.Range {
-		_ = s.handleReadError(held.(*entry), cause.(error)) // It reports the problem, and the index tries again.
-	}
+	close(s.opened)
 	s.Foreign.ReportFiles()
 	return s, nil
 }
@@ -176,6 +171,7 @@ func (s *Store) loadDirectories() ([]chain.SegmentID, error) {
 
 // buildRun implements index.Options.LoadRun.
 func (s *Store) buildRun(id index.SegmentID) (run []byte, err error) {
+	<-s.opened
 	held := s.table.findByID(id)
 	if held == nil {
 		return nil, ErrNotHeld
@@ -184,13 +180,7 @@ func (s *Store) buildRun(id index.SegmentID) (run []byte, err error) {
 		run, err = opened.reader.BuildIndexRun()
 		return err
 	})
-	if s.isOpen.Load() {
-		return run, s.handleReadError(held, err)
-	}
-	if err != nil {
-		s.openErrors.Store(held, err)
-	}
-	return run, err
+	return run, s.handleReadError(held, err)
 }
 
 // Close closes the index and the idle files. Reads in progress may finish.
