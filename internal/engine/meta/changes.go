@@ -36,7 +36,7 @@ func getKeyType(key []byte) xdr.LedgerEntryType {
 type trackedEntry struct {
 	key       []byte
 	value     []byte // nil if it does not exist
-	existed   bool   // before the ledger
+	initial   []byte // value before the ledger
 	isWritten bool
 	// earlierValues holds the other values that a TTL has had or been given in this ledger.
 	earlierValues [][]byte
@@ -87,7 +87,7 @@ func (c *changeSet) track(key, assumed []byte) (*trackedEntry, error) {
 		} else if c.isPartial {
 			entry.value = assumed
 		}
-		entry.existed = entry.value != nil
+		entry.initial = entry.value
 		index, c.entries = len(c.entries), append(c.entries, entry)
 		// The key is not modified before begin clears the map, so it needs no copy.
 		c.indexes[unsafe.String(&key[0], len(key))] = index
@@ -121,6 +121,17 @@ func (c *changeSet) applyMeta(parsed *ledgermeta.Ledger) error {
 		}
 		return c.checkRestorationMarks(*list)
 	})
+}
+
+// checkNetChanges refuses writes that leave an entry as it was, which stellar-core cannot make since it sets lastModifiedLedgerSeq.
+// They give the same bucket if the previous ledger has written the entry, and replies would name this ledger as its last change.
+func (c *changeSet) checkNetChanges() error {
+	for index := range c.entries {
+		if entry := &c.entries[index]; entry.isWritten && entry.value != nil && bytes.Equal(entry.value, entry.initial) {
+			return newChangeError(entry.key, "it is written, and keeps its value and its lastModifiedLedgerSeq")
+		}
+	}
+	return nil
 }
 
 // applyKeyChanges applies the changes of one key in one list, and returns their
@@ -257,10 +268,10 @@ func (c *changeSet) buildBatch() []bucketlist.Change {
 	c.batch = c.batch[:0]
 	for index := range c.entries {
 		switch entry := &c.entries[index]; {
-		case !entry.isWritten || !entry.existed && entry.value == nil:
+		case !entry.isWritten || entry.initial == nil && entry.value == nil:
 		case entry.value == nil:
 			c.batch = append(c.batch, bucketlist.Change{Kind: bucketlist.Dead, Data: entry.key})
-		case entry.existed:
+		case entry.initial != nil:
 			c.batch = append(c.batch, bucketlist.Change{Kind: bucketlist.Live, Data: entry.value})
 		default:
 			c.batch = append(c.batch, bucketlist.Change{Kind: bucketlist.Init, Data: entry.value})

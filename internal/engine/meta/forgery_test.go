@@ -345,7 +345,7 @@ func TestValuesThatResultsLackFollowFromTheEnvelopes(t *testing.T) {
 		xdr.OperationTypeLiquidityPoolWithdraw: {shiftShares, "reserves and shares"},
 		xdr.OperationTypeAllowTrust:            {flipAuthorization, "another authorization"},
 		xdr.OperationTypeSetTrustLineFlags:     {flipAuthorization, "another authorization"},
-		xdr.OperationTypeClaimClaimableBalance: {replaceID, "exactly the claimable balance"},
+		xdr.OperationTypeClaimClaimableBalance: {replaceID, "lacks the change of the LedgerEntryTypeClaimableBalance"},
 	}
 	checkLedger := func(ledger chain.Ledger, networkID chain.Hash) {
 		stored, err := ledgerview.GetTransactions(&ledger, networkID)

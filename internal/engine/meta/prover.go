@@ -153,6 +153,9 @@ func (p *Prover) applyLedger(header *archive.Header) (state, error) {
 	if err := changes.applyMeta(&p.parsed); err != nil {
 		return state{}, err
 	}
+	if err := changes.checkNetChanges(); err != nil {
+		return state{}, err
+	}
 	if p.state.version < versionWithSoroban {
 		return p.sealLedger(&p.state, header)
 	}

@@ -125,7 +125,8 @@ func TestUpgradeTo24WithoutItsCheckpointTriesEverySource(t *testing.T) {
 	c.appendEmptyLedgers(3)
 	c.appendLedger(ledgerPlan{newVersion: 24, updated: [][2]xdr.LedgerEntry{{previous, updated}}})
 	trueMeta := c.ledgers[1].Meta
-	falseValue, falseState := bytes.Replace(trueMeta, []byte("new"), []byte("bad"), 1), bytes.Replace(trueMeta, []byte("old"), []byte("bad"), 1)
+	falseValue := bytes.Replace(trueMeta, []byte("new"), []byte("bad"), 1)
+	falseState := bytes.Replace(trueMeta, []byte("old"), []byte("bad"), 1)
 	for name, test := range map[string]struct {
 		copies   [][]byte
 		expected error

@@ -258,27 +258,13 @@ func (o *operation) setOptions(options *xdr.SetOptionsOp) {
 	f.setFlags("clear_flags", options.ClearFlags, accountFlagNames)
 }
 
-// FindOpenSponsor returns the account that sponsors the future reserves of the source of the operation with operationIndex.
-func FindOpenSponsor(transaction *movement.Transaction, operationIndex int) (movement.Address, bool) {
-	operations, account := transaction.Envelope.Operations(), transaction.GetOperationSource(operationIndex).Key
-	for index := operationIndex - 1; index >= 0; index-- {
-		source, body := transaction.GetOperationSource(index), &operations[index].Body
-		if begin := body.BeginSponsoringFutureReservesOp; begin != nil && *begin.SponsoredId.Ed25519 == account {
-			return source, true
-		} else if body.Type == xdr.OperationTypeEndSponsoringFutureReserves && source.Key == account {
-			break
-		}
-	}
-	return movement.Address{}, false
-}
-
 func (o *operation) describeSponsorship(body *xdr.OperationBody) {
 	f := o.Fields
 	switch body.Type {
 	case xdr.OperationTypeBeginSponsoringFutureReserves:
 		f["sponsored_id"] = formatAccountID(body.BeginSponsoringFutureReservesOp.SponsoredId)
 	case xdr.OperationTypeEndSponsoringFutureReserves:
-		if sponsor, isFound := FindOpenSponsor(o.transaction, o.index); isFound {
+		if sponsor, isFound := o.transaction.FindOpenSponsor(o.index, o.transaction.GetOperationSource(o.index).Key); isFound {
 			f.setAccount("begin_sponsor", sponsor)
 		}
 	case xdr.OperationTypeRevokeSponsorship:

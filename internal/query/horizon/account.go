@@ -120,7 +120,7 @@ func describeSigners(account *xdr.AccountEntry) []sdk.Signer {
 	var signers []sdk.Signer
 	for _, stored := range account.Signers {
 		signer := newSigner(decoded.FormatSigner(stored.Key), int32(stored.Weight))
-		signer.Sponsor = formatOptionalAccount(findSignerSponsor(account, stored.Key))
+		signer.Sponsor = formatOptionalAccount(movement.FindSignerSponsor(account, stored.Key))
 		signers = append(signers, signer)
 	}
 	signers = append(signers, newSigner(account.AccountId.Address(), int32(account.MasterKeyWeight())))

@@ -31,6 +31,8 @@ type parsedTransaction struct {
 	whole     *movement.Transaction
 	// sponsors maps an operation's index to the account that it made the sponsor of an entry or a signer.
 	sponsors map[int][32]byte
+	// footprintOwners has the owners of the entries that a successful contract call can write.
+	footprintOwners [][32]byte
 
 	xdr    lazy[*transactionXDR]
 	record lazy[*Record]
@@ -116,6 +118,9 @@ func newParsedTransaction(ledger *Ledger, stored *ledgerview.Transaction) (_ *pa
 	}
 	if t.whole, err = movement.Parse(stored, ledger.networkID); err != nil {
 		return nil, err
+	}
+	if t.operations[0].getType() == xdr.OperationTypeInvokeHostFunction { // It sponsors nothing.
+		return t, t.findCallParticipants()
 	}
 	return t, t.findSponsors()
 }

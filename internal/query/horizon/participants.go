@@ -9,7 +9,6 @@ import (
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/query/decoded"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
 )
@@ -68,7 +67,7 @@ func (t *parsedTransaction) visitParticipants(visit accountVisitor) {
 }
 
 // visitEventParticipants visits the accounts that a contract call debits or credits by the events of asset contracts.
-// They list the operation. They list the transaction only if one of their entries changed, which an issuer's does not.
+// They list the operation. They list the transaction only if the call can write one of their entries, which an issuer's is not.
 func (t *parsedTransaction) visitEventParticipants(visit accountVisitor) {
 	if t.whole == nil || t.operations[0].getType() != xdr.OperationTypeInvokeHostFunction {
 		return
@@ -99,17 +98,23 @@ func (t *parsedTransaction) visitOperationParticipants(index int, visit accountV
 	switch {
 	case t.whole == nil:
 	case current.getType() == xdr.OperationTypeEndSponsoringFutureReserves:
-		if sponsor, isFound := decoded.FindOpenSponsor(t.whole, index); isFound {
+		if sponsor, isFound := t.whole.FindOpenSponsor(index, t.getOperationSource(index)); isFound {
 			visit(sponsor.Key)
 		}
 	case current.getType() == xdr.OperationTypeInvokeHostFunction:
-		for changeIndex := range t.whole.Changes {
-			change := &t.whole.Changes[changeIndex]
-			if owner, hasOwner := ledgerview.GetOwner(change.Key); hasOwner && change.Stage == ledgerview.StageOperation {
-				visit(owner)
-			}
+		for _, owner := range t.footprintOwners {
+			visit(owner)
 		}
 	}
+}
+
+// findCallParticipants sets t.footprintOwners.
+func (t *parsedTransaction) findCallParticipants() error {
+	return ledgerview.VisitWritableKeys(t.stored.Envelope, func(key []byte) {
+		if owner, hasOwner := ledgerview.GetOwner(key); hasOwner {
+			t.footprintOwners = append(t.footprintOwners, owner)
+		}
+	})
 }
 
 // findSponsors sets t.sponsors. Of an operation's changes, the one with the lowest key decides.
@@ -147,26 +152,18 @@ func (t *parsedTransaction) findNewSponsor(change *ledgerview.Change) (*xdr.Acco
 		return after.SponsoringID(), err
 	}
 	options := t.whole.Envelope.Operations()[change.OperationIndex].Body.SetOptionsOp
+	owner, _ := ledgerview.GetOwner(change.Key)
 	isAccountUpdate := change.GetEntryType() == xdr.LedgerEntryTypeAccount && change.Before != nil && change.After != nil
-	if options == nil || options.Signer == nil || !isAccountUpdate {
+	if options == nil || options.Signer == nil || !isAccountUpdate || owner != t.getOperationSource(change.OperationIndex) {
 		return nil, nil
 	}
 	if err := errors.Join(before.UnmarshalBinary(change.Before), after.UnmarshalBinary(change.After)); err != nil {
 		return nil, err
 	}
-	previous := findSignerSponsor(before.Data.Account, options.Signer.Key)
-	sponsor := findSignerSponsor(after.Data.Account, options.Signer.Key)
+	previous := movement.FindSignerSponsor(before.Data.Account, options.Signer.Key)
+	sponsor := movement.FindSignerSponsor(after.Data.Account, options.Signer.Key)
 	if previous != nil && sponsor != nil && previous.Equals(*sponsor) {
 		return nil, nil
 	}
 	return sponsor, nil
-}
-
-func findSignerSponsor(account *xdr.AccountEntry, key xdr.SignerKey) *xdr.AccountId {
-	for index, sponsor := range account.SignerSponsoringIDs() {
-		if index < len(account.Signers) && account.Signers[index].Key.Equals(key) {
-			return sponsor
-		}
-	}
-	return nil
 }

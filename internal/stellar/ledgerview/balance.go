@@ -88,3 +88,13 @@ func (c *Change) VisitAssets(visit func(asset []byte)) {
 		visit(parameters.MustAssetB().MustRaw())
 	}
 }
+
+// GetSponsor returns the key of the sponsor of a LedgerEntry, or nil. It uses Must accessors.
+func GetSponsor(entry []byte) []byte {
+	if extension := xdr.LedgerEntryView(entry).MustExt(); extension.MustV() == 1 {
+		if sponsor, isPresent := extension.MustV1().MustSponsoringId().MustUnwrap(); isPresent {
+			return sponsor.MustEd25519().MustRaw()
+		}
+	}
+	return nil
+}

@@ -56,3 +56,10 @@ func EncodeClaimableBalanceKey(id [32]byte) []byte {
 	key := binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeClaimableBalance))
 	return append(binary.BigEndian.AppendUint32(key, uint32(xdr.ClaimableBalanceIdTypeClaimableBalanceIdTypeV0)), id[:]...)
 }
+
+// EncodeOfferKey returns the LedgerKey of an offer.
+func EncodeOfferKey(seller [32]byte, offerID int64) []byte {
+	key := append(make([]byte, ownerOffset, ownerEnd+8), seller[:]...)
+	binary.BigEndian.PutUint32(key, uint32(xdr.LedgerEntryTypeOffer))
+	return binary.BigEndian.AppendUint64(key, uint64(offerID))
+}

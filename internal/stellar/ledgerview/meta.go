@@ -46,12 +46,14 @@ func (c *Change) GetEntryType() xdr.LedgerEntryType {
 	return xdr.LedgerEntryType(binary.BigEndian.Uint32(c.Key))
 }
 
-// MetaVisitor receives the parts of meta in stored order. Either field may be nil.
+// MetaVisitor receives the parts of meta in stored order. Any field may be nil.
 type MetaVisitor struct {
 	// VisitChange must not retain the Change, which is reused.
 	VisitChange func(change *Change)
 	// VisitEvent receives each ContractEvent of an operation.
 	VisitEvent func(operationIndex int, event xdr.ContractEventView)
+	// StartTransaction precedes the parts of each transaction in the meta of a ledger. index is in apply order.
+	StartTransaction func(index int)
 }
 
 // metaWalker reads a LedgerCloseMeta of any version in one pass.
@@ -75,6 +77,9 @@ func (w *metaWalker) walkLedger() {
 	for index := range int(w.ReadUint32()) {
 		if version == 2 {
 			w.ReadAtMost(0, "ExtensionPoint version")
+		}
+		if w.StartTransaction != nil {
+			w.StartTransaction(index)
 		}
 		if w.change.TransactionIndex = index; !w.walkTransaction(version) {
 			return

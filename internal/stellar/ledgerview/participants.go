@@ -10,6 +10,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // Account is an account's Ed25519 key, with the ID of a muxed address.
@@ -108,7 +109,42 @@ func (t *Transaction) AffectsAccount(account [32]byte) (bool, error) {
 // IndexedTopicCount is the number of leading topics by which an event can be found.
 const IndexedTopicCount = 4
 
-// AffectsContract reports whether t invokes a contract directly, changes its data, or has an event with it among the indexed topics.
+// IsSorobanOperation reports whether an operation of that type has a footprint. It is then the only one of its transaction.
+func IsSorobanOperation(operationType xdr.OperationType) bool {
+	return operationType == xdr.OperationTypeInvokeHostFunction || operationType == xdr.OperationTypeExtendFootprintTtl ||
+		operationType == xdr.OperationTypeRestoreFootprint
+}
+
+// VisitWritableKeys visits each LedgerKey in the read-write footprint of a TransactionEnvelope. stellar-core records a change of each
+// such entry that exists, if the call succeeds. But a hash covers the footprint, and none covers which call made a change.
+func VisitWritableKeys(envelope []byte, visit func(key []byte)) error {
+	err := xdrcursor.Try(func() {
+		remaining := xdrcursor.Cursor(xdr.TransactionEnvelopeView(envelope).MustTransaction().MustOperations())
+		// In protocol 20 a classic transaction could have a footprint without effect.
+		if remaining.ReadUint32() != 1 || !IsSorobanOperation(xdr.OperationView(remaining).MustBody().MustType()) {
+			return
+		}
+		remaining.ReadOperation()
+		extension := xdr.TransactionExtView(remaining)
+		if extension.MustV() == 0 {
+			return
+		}
+		remaining = xdrcursor.Cursor(extension.MustSorobanData().MustResources().MustFootprint())
+		for range remaining.ReadUint32() { // readOnly
+			remaining.ReadKey()
+		}
+		for range remaining.ReadUint32() {
+			visit(remaining.ReadKey())
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("read footprint from TransactionEnvelope: %w", err)
+	}
+	return nil
+}
+
+// AffectsContract reports whether t invokes a contract directly, succeeds with write access to its data,
+// or has an event with it among the indexed topics.
 func (t *Transaction) AffectsContract(contractID chain.Hash) (isAffected bool, _ error) {
 	matches := func(address xdr.ScAddressView) bool {
 		return address.MustType() == xdr.ScAddressTypeScAddressTypeContract && bytes.Equal(address.MustContractId().MustRaw(), contractID[:])
@@ -122,13 +158,16 @@ func (t *Transaction) AffectsContract(contractID chain.Hash) (isAffected bool, _
 			isInvocation := function.MustType() == xdr.HostFunctionTypeHostFunctionTypeInvokeContract
 			isAffected = isAffected || (isInvocation && matches(function.MustInvokeContract().MustContractAddress()))
 		}})
+	if err == nil && t.IsSuccessful() {
+		err = VisitWritableKeys(t.Envelope, func(key []byte) {
+			owner, isContractData := GetDataContract(key)
+			isAffected = isAffected || (isContractData && owner == contractID)
+		})
+	}
 	if isAffected || err != nil {
 		return isAffected, err
 	}
-	err = t.VisitMeta(MetaVisitor{VisitChange: func(change *Change) {
-		owner, isContractData := GetDataContract(change.Key)
-		isAffected = isAffected || (isContractData && owner == contractID)
-	}, VisitEvent: func(_ int, event xdr.ContractEventView) {
+	err = t.VisitMeta(MetaVisitor{VisitEvent: func(_ int, event xdr.ContractEventView) {
 		topicCount := 0
 		for topic := range event.MustBody().MustV0().MustTopics().MustIter() {
 			if topicCount++; topicCount <= IndexedTopicCount && topic.MustType() == xdr.ScValTypeScvAddress {

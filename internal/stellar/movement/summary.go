@@ -38,6 +38,10 @@ type summaryDecoder struct {
 type operationParts struct {
 	source muxedAccount
 	result xdr.OperationResultTr
+	// The rest is the result of an offer that was created without crossing another.
+	offerResult  xdr.ManageSellOfferResult
+	offerSuccess xdr.ManageOfferSuccessResult
+	offer        xdr.OfferEntry
 }
 
 // muxedAccount is an xdr.MuxedAccount with what it points to.
@@ -61,7 +65,7 @@ func (m *muxedAccount) decode(data []byte) (rest []byte) {
 // which may be nil. It is for a caller that only checks the transactions, whose movements and changes are those of Parse.
 //
 // Envelope may have only the sources, the fees, the sequence number and the type of each operation, and the bodies on which
-// movements depend. Result may have only the fee, whether it is a success, and the results on which they depend.
+// movements depend. Result may have only the fee, whether it is a success, the results on which they depend, and the IDs of new offers.
 // Both are whole if an operation changes an authorization, so that ListEvents can read it.
 func (p *Parser) VisitSummaries(ledger *chain.Ledger, finalEntries ledgerview.FinalEntryTable, visit func(*Transaction) error) (err error) {
 	p.resetTransaction()
@@ -107,7 +111,7 @@ func (d *summaryDecoder) decode(t *Transaction, decoder *xdr.BytesDecoder) error
 	}
 	for index, encoded := range d.result.Operations {
 		d.results = append(d.results, xdr.OperationResult{Tr: &d.parts[index].result})
-		if err := decodeOperationResult(&d.parts[index].result, encoded, decoder); err != nil {
+		if err := d.parts[index].decodeResult(encoded, decoder); err != nil {
 			return err
 		}
 	}
@@ -162,13 +166,20 @@ func (d *summaryDecoder) decodeOperation(index int, encoded []byte, decoder *xdr
 	return err
 }
 
-// decodeOperationResult leaves out the outcome of a call, and that of an offer that crossed nothing.
-func decodeOperationResult(result *xdr.OperationResultTr, encoded []byte, decoder *xdr.BytesDecoder) (err error) {
-	*result = xdr.OperationResultTr{Type: xdr.OperationType(binary.BigEndian.Uint32(encoded[resultTypeOffset:]))}
-	isUncrossedOffer := isOfferType(result.Type) && binary.BigEndian.Uint32(encoded[resultCodeOffset:]) == 0 &&
+// decodeResult leaves out the outcome of a call. Of an offer that crossed nothing it keeps only the ID of a created entry.
+func (p *operationParts) decodeResult(encoded []byte, decoder *xdr.BytesDecoder) (err error) {
+	const effectOffset, offerIDOffset = resultBodyOffset + 4, resultBodyOffset + 4 + 4 + 4 + 32
+	p.result = xdr.OperationResultTr{Type: xdr.OperationType(binary.BigEndian.Uint32(encoded[resultTypeOffset:]))}
+	isUncrossedOffer := isOfferType(p.result.Type) && binary.BigEndian.Uint32(encoded[resultCodeOffset:]) == 0 &&
 		binary.BigEndian.Uint32(encoded[resultBodyOffset:]) == 0
-	if !isUncrossedOffer && result.Type != xdr.OperationTypeInvokeHostFunction {
-		_, err = decoder.DecodeBytes(result, encoded[resultTypeOffset:])
+	switch {
+	case p.result.Type == xdr.OperationTypeInvokeHostFunction:
+	case !isUncrossedOffer:
+		_, err = decoder.DecodeBytes(&p.result, encoded[resultTypeOffset:])
+	case xdr.ManageOfferEffect(binary.BigEndian.Uint32(encoded[effectOffset:])) == xdr.ManageOfferEffectManageOfferCreated:
+		p.offer.OfferId = xdr.Int64(binary.BigEndian.Uint64(encoded[offerIDOffset:]))
+		p.offerSuccess.Offer.Offer, p.offerResult.Success = &p.offer, &p.offerSuccess
+		p.result.ManageSellOfferResult = &p.offerResult // GetOfferResult reads it for each type of offer.
 	}
 	return err
 }

@@ -20,6 +20,8 @@ import (
 const (
 	// versionWithExactBalances is the first in which operations neither create nor destroy lumens.
 	versionWithExactBalances = 8
+	// versionWithSponsors is the first with sponsorships and claimable balances.
+	versionWithSponsors = 14
 	// versionWithNetFeeBumps is the first in which feeCharged of a fee bump reflects its refund.
 	versionWithNetFeeBumps = 21
 	// versionWithLateRefunds is the first that refunds after the last transaction of the ledger.
@@ -33,10 +35,13 @@ type checker struct {
 	// baseFees is nil until a Soroban transaction needs it.
 	baseFees    []int64
 	differences differences
+	shareLines  shareLines
+	// writableKeys is the buffer of checkFootprint.
+	writableKeys [][]byte
 }
 
 func newChecker(version uint32, record []byte) *checker {
-	return &checker{version: version, record: record, differences: differences{}}
+	return &checker{version: version, record: record, differences: differences{}, shareLines: shareLines{creationIndexes: map[string]int{}}}
 }
 
 // Check returns an error if the meta of ledger contradicts its transactions and results.
@@ -74,10 +79,10 @@ func (c *checker) checkTransaction(transaction *movement.Transaction) error {
 			return fmt.Errorf("derive its events: %w", err)
 		}
 	}
-	if err := cmp.Or(c.checkFee(transaction), c.checkBalances(transaction)); err != nil || c.version < versionWithExactBalances {
+	if err := cmp.Or(c.checkFee(transaction), c.checkBalances(transaction)); err != nil {
 		return err
 	}
-	return checkSteps(transaction)
+	return c.checkSteps(transaction)
 }
 
 // checkUpgrades requires that upgrades move no balance, and create only config settings.

@@ -52,12 +52,10 @@ func getResourceFee(envelope *xdr.TransactionEnvelope) (resourceFee int64, isSor
 	if inner == nil || inner.Tx.Ext.SorobanData == nil || len(inner.Tx.Operations) == 0 {
 		return 0, false
 	}
-	switch inner.Tx.Operations[0].Body.Type {
-	case xdr.OperationTypeInvokeHostFunction, xdr.OperationTypeExtendFootprintTtl, xdr.OperationTypeRestoreFootprint:
-		return int64(inner.Tx.Ext.SorobanData.ResourceFee), true
-	default:
+	if !ledgerview.IsSorobanOperation(inner.Tx.Operations[0].Body.Type) {
 		return 0, false
 	}
+	return int64(inner.Tx.Ext.SorobanData.ResourceFee), true
 }
 
 // checkSorobanFee checks the fee before its refund, which the result does not

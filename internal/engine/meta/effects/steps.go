@@ -2,184 +2,253 @@ package effects
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
 )
 
+// This file proves which entries exist at each step. Only an operation that names an entry creates or removes it, and
+// must leave it as its envelope says. The state before the ledger is proven, so every later step follows by induction.
+
 // checkSteps requires that each change is one that its step can make, and checks
-// the changes from which a movement or an event takes a value that the result lacks.
-func checkSteps(transaction *movement.Transaction) error {
+// the changes from which a reply takes a value that the result lacks.
+func (c *checker) checkSteps(transaction *movement.Transaction) error {
 	for index := range transaction.Changes {
-		change := &transaction.Changes[index]
-		if !isPossible(transaction, change) {
-			return fmt.Errorf("%s cannot make its change to %s", newStep(change.Stage, change.OperationIndex), describeEntry(change))
+		if change := &transaction.Changes[index]; change.Stage != ledgerview.StageOperation {
+			if err := c.checkOutsideOperations(transaction, change); err != nil {
+				return fmt.Errorf("%s: %w", newStep(change.Stage, 0), err)
+			}
 		}
 	}
-	if !transaction.Result.Successful() {
+	if c.version < versionWithExactBalances || !transaction.Result.Successful() {
 		return nil
 	}
-	operations := transaction.Envelope.Operations()
+	operations, remaining := transaction.Envelope.Operations(), transaction.Changes
 	for index := range operations {
-		if err := (operation{transaction, index, &operations[index].Body}).checkChanges(); err != nil {
+		current := operation{checker: c, transaction: transaction, index: index, body: &operations[index].Body}
+		current.changes, remaining = cutOperationChanges(remaining, index)
+		if err := current.checkChanges(); err != nil {
 			return fmt.Errorf("operation %d: %w", index, err)
 		}
 	}
 	return nil
 }
 
-// isPossible excludes every entry that exists only within the ledger, unless an operation names it.
-// Outside its operations a transaction only updates accounts.
-func isPossible(transaction *movement.Transaction, change *ledgerview.Change) bool {
-	if change.Stage == ledgerview.StageOperation {
-		return !change.IsCreation || operation{transaction, change.OperationIndex, &transaction.Envelope.Operations()[change.OperationIndex].Body}.canCreate(change)
+// cutOperationChanges takes changes in stored order that include none of an operation before operationIndex.
+func cutOperationChanges(changes []ledgerview.Change, operationIndex int) (own, remaining []ledgerview.Change) {
+	for len(changes) > 0 && changes[0].Stage < ledgerview.StageOperation {
+		changes = changes[1:]
 	}
-	// txChangesBefore of a fee bump can change one account twice, so two false amounts could cancel.
-	movesBalance := change.Stage == ledgerview.StageBeforeOperations && change.HasPreviousState() && change.ChangesBalance()
-	return change.GetEntryType() == xdr.LedgerEntryTypeAccount && !change.IsCreation && change.After != nil && !movesBalance
+	count := 0
+	for count < len(changes) && changes[count].Stage == ledgerview.StageOperation && changes[count].OperationIndex == operationIndex {
+		count++
+	}
+	return changes[:count], changes[count:]
+}
+
+func newImpossibleError(change *ledgerview.Change) error {
+	return fmt.Errorf("it cannot make its change to %s", describeEntry(change))
+}
+
+// checkOutsideOperations requires that outside its operations a transaction only updates accounts.
+func (c *checker) checkOutsideOperations(transaction *movement.Transaction, change *ledgerview.Change) error {
+	switch {
+	case change.GetEntryType() != xdr.LedgerEntryTypeAccount:
+		return newImpossibleError(change)
+	case c.version < versionWithExactBalances:
+		return nil
+	case change.IsCreation || change.After == nil:
+		return newImpossibleError(change)
+	case change.Stage == ledgerview.StageBeforeOperations && change.HasPreviousState() && change.ChangesBalance():
+		return newImpossibleError(change) // txChangesBefore of a fee bump can change one account twice, so two false amounts could cancel.
+	case c.version < versionWithSponsors:
+		return nil
+	}
+	return checkSigners(change, func(key xdr.SignerKey, exists bool) bool { return !exists && isPreauthorization(transaction, key) })
 }
 
 // operation is one operation of a successful transaction.
 type operation struct {
+	*checker
 	transaction *movement.Transaction
 	index       int
 	body        *xdr.OperationBody
+	changes     []ledgerview.Change
+	// targetKey is that of getTarget.
+	targetKey []byte
 }
 
-func (o operation) canCreate(change *ledgerview.Change) bool {
-	source, entryType := o.transaction.GetOperationSource(o.index).Key, change.GetEntryType()
-	owner, _ := ledgerview.GetOwner(change.Key)
-	switch o.body.Type {
-	case xdr.OperationTypeCreateAccount:
-		return entryType == xdr.LedgerEntryTypeAccount && owner == *o.body.CreateAccountOp.Destination.Ed25519
-	case xdr.OperationTypeChangeTrust:
-		line := o.body.ChangeTrustOp.Line
-		if line.LiquidityPool == nil {
-			return bytes.Equal(change.Key, ledgerview.EncodeBalanceKey(source, ledgerview.NewAsset(line.ToAsset())))
-		}
-		parameters := line.LiquidityPool.ConstantProduct
-		id, _ := xdr.NewPoolId(parameters.AssetA, parameters.AssetB, parameters.Fee) // The operation succeeded, so its assets are in order.
-		return bytes.Equal(change.Key, ledgerview.EncodeBalanceKey(source, ledgerview.NewPoolShareAsset(id))) || hasID(change, xdr.LedgerEntryTypeLiquidityPool, id)
-	case xdr.OperationTypeManageSellOffer, xdr.OperationTypeCreatePassiveSellOffer, xdr.OperationTypeManageBuyOffer:
-		return entryType == xdr.LedgerEntryTypeOffer && owner == source
-	case xdr.OperationTypeManageData:
-		return entryType == xdr.LedgerEntryTypeData && owner == source
-	case xdr.OperationTypeCreateClaimableBalance, xdr.OperationTypeAllowTrust, xdr.OperationTypeSetTrustLineFlags:
-		return entryType == xdr.LedgerEntryTypeClaimableBalance // checkBalances compares its ID and amount.
-	case xdr.OperationTypeInvokeHostFunction, xdr.OperationTypeRestoreFootprint:
-		return entryType == xdr.LedgerEntryTypeTtl || bytes.Contains(o.transaction.Stored.Envelope, change.Key) // in the footprint
-	default:
-		return false
-	}
+func (o *operation) getSource() [32]byte { return o.transaction.GetOperationSource(o.index).Key }
+
+func (o *operation) isRevocation() bool {
+	return o.body.Type == xdr.OperationTypeAllowTrust || o.body.Type == xdr.OperationTypeSetTrustLineFlags
 }
 
-// hasID reports whether change is of the pool or claimable balance with the given ID, which ends its key.
-func hasID(change *ledgerview.Change, entryType xdr.LedgerEntryType, id [32]byte) bool {
-	return change.GetEntryType() == entryType && bytes.HasSuffix(change.Key, id[:])
-}
-
-func (o operation) listChanges(entryType xdr.LedgerEntryType) []*ledgerview.Change {
+func (o *operation) listChanges(entryType xdr.LedgerEntryType) []*ledgerview.Change {
 	return slices.Collect(o.transaction.ListChanges(o.index, entryType))
 }
 
-func (o operation) checkChanges() error {
-	switch body := o.body; body.Type {
-	case xdr.OperationTypeClaimClaimableBalance:
-		return o.checkClaim(*body.ClaimClaimableBalanceOp.BalanceId.V0)
-	case xdr.OperationTypeClawbackClaimableBalance:
-		return o.checkClaim(*body.ClawbackClaimableBalanceOp.BalanceId.V0)
-	case xdr.OperationTypeLiquidityPoolDeposit:
+func (o *operation) checkChanges() error {
+	if ledgerview.IsSorobanOperation(o.body.Type) {
+		return o.checkFootprint()
+	}
+	var exists bool
+	o.targetKey, exists = o.getTarget()
+	isTarget := func(change ledgerview.Change) bool { return o.isTarget(&change) && (change.After != nil) == exists }
+	if o.targetKey != nil && !slices.ContainsFunc(o.changes, isTarget) {
+		target := &ledgerview.Change{Key: o.targetKey}
+		return fmt.Errorf("its meta lacks the change of %s that its envelope and result state", describeEntry(target))
+	}
+	for index := range o.changes {
+		change := &o.changes[index]
+		if !o.isPossible(change) {
+			return newImpossibleError(change)
+		}
+		if err := o.checkAttributes(change); err != nil {
+			return err
+		}
+	}
+	switch body := o.body; {
+	case body.LiquidityPoolDepositOp != nil:
 		return o.checkOwnPool(body.LiquidityPoolDepositOp.LiquidityPoolId)
-	case xdr.OperationTypeLiquidityPoolWithdraw:
+	case body.LiquidityPoolWithdrawOp != nil:
 		return o.checkOwnPool(body.LiquidityPoolWithdrawOp.LiquidityPoolId)
-	case xdr.OperationTypeAllowTrust:
-		return o.checkAuthorization(body.AllowTrustOp.Authorize, ^xdr.Uint32(0))
-	case xdr.OperationTypeSetTrustLineFlags:
-		return o.checkAuthorization(body.SetTrustLineFlagsOp.SetFlags, body.SetTrustLineFlagsOp.ClearFlags)
+	case body.ChangeTrustOp != nil && body.ChangeTrustOp.Line.LiquidityPool != nil:
+		return o.checkShareLine(body.ChangeTrustOp.Line.LiquidityPool.ConstantProduct)
+	case o.isRevocation():
+		return o.checkRedemptions()
 	default:
 		return nil
 	}
 }
 
-func (o operation) checkClaim(id [32]byte) error {
-	if changes := o.listChanges(xdr.LedgerEntryTypeClaimableBalance); len(changes) != 1 || !hasID(changes[0], xdr.LedgerEntryTypeClaimableBalance, id) || changes[0].After != nil {
-		return fmt.Errorf("its meta does not remove exactly the claimable balance %x", id)
-	}
-	return nil
-}
-
-func (o operation) checkOwnPool(id [32]byte) error {
-	changes := o.listChanges(xdr.LedgerEntryTypeLiquidityPool)
-	if len(changes) != 1 || !hasID(changes[0], xdr.LedgerEntryTypeLiquidityPool, id) {
-		return fmt.Errorf("its meta does not change exactly the pool %x", id)
-	}
-	return o.checkPoolAmounts(changes[0])
-}
-
-// checkPoolAmounts repeats the arithmetic of a deposit, a withdrawal or a revocation on the previous state of a pool.
-func (o operation) checkPoolAmounts(change *ledgerview.Change) error {
-	before, beforeErr := decodePoolAmounts(change.Before)
-	actual, afterErr := decodePoolAmounts(change.After)
-	if err := errors.Join(beforeErr, afterErr); err != nil {
+// checkFootprint requires that a Soroban operation changes only TTLs and the entries of its read-write footprint. Such operations
+// follow all classic ones, and replies take only balances from their changes, so nothing else of a value needs a proof.
+func (o *operation) checkFootprint() error {
+	o.writableKeys = o.writableKeys[:0]
+	addKey := func(key []byte) { o.writableKeys = append(o.writableKeys, key) }
+	if err := ledgerview.VisitWritableKeys(o.transaction.Stored.Envelope, addKey); err != nil {
 		return err
 	}
-	var amounts [2]int64
-	var isValid bool
-	shares, sign := before.TotalShares-actual.TotalShares, int64(-1)
-	if deposit := o.body.LiquidityPoolDepositOp; deposit != nil {
-		amounts, shares, isValid = apply.ComputePoolDeposit([2]int64{int64(deposit.MaxAmountA), int64(deposit.MaxAmountB)}, &before)
-		sign = 1
-	} else {
-		if withdrawal := o.body.LiquidityPoolWithdrawOp; withdrawal != nil {
-			shares = int64(withdrawal.Amount)
-		}
-		amounts, isValid = apply.ComputePoolWithdrawal(shares, &before)
-	}
-	expected := before
-	expected.Reserves, expected.TotalShares = [2]int64{before.Reserves[0] + sign*amounts[0], before.Reserves[1] + sign*amounts[1]}, before.TotalShares+sign*shares
-	if !isValid || actual != expected {
-		return fmt.Errorf("reserves and shares of %s: expected %v and %d, actual %v and %d", describeEntry(change), expected.Reserves, expected.TotalShares, actual.Reserves, actual.TotalShares)
-	}
-	return nil
-}
-
-// checkAuthorization checks the flag of the set_authorized event, and that a revocation redeems whole pool share lines.
-func (o operation) checkAuthorization(setFlags, clearFlags xdr.Uint32) error {
-	trustor, asset := o.transaction.GetAuthorizationTarget(o.index)
-	key, isChanged := ledgerview.EncodeBalanceKey(trustor.Key, asset), false
-	for _, change := range o.listChanges(xdr.LedgerEntryTypeTrustline) {
-		if !bytes.Equal(change.Key, key) {
-			if ledgerview.GetBalanceAsset(change.Key).GetType() == xdr.AssetTypeAssetTypePoolShare && change.After != nil {
-				return fmt.Errorf("its meta changes %s without removing it", describeEntry(change))
-			}
-			continue
-		}
-		isChanged = true
-		if expected := decodeFlags(change.Before)&^clearFlags | setFlags; (decodeFlags(change.After)^expected)&xdr.Uint32(xdr.TrustLineFlagsAuthorizedFlag) != 0 {
-			return fmt.Errorf("its meta gives %s another authorization than its envelope", describeEntry(change))
-		}
-	}
-	if !isChanged {
-		return fmt.Errorf("its meta does not change the trust line of %s for %q", trustor, asset)
-	}
-	for _, change := range o.listChanges(xdr.LedgerEntryTypeLiquidityPool) {
-		if err := o.checkPoolAmounts(change); err != nil {
-			return err
+	for index := range o.changes {
+		change := &o.changes[index]
+		isOwn := func(key []byte) bool { return bytes.Equal(key, change.Key) }
+		if change.GetEntryType() != xdr.LedgerEntryTypeTtl && !slices.ContainsFunc(o.writableKeys, isOwn) {
+			return newImpossibleError(change)
 		}
 	}
 	return nil
 }
 
-// decodeFlags returns the flags in the well-formed LedgerEntry of a trust line, or 0 if entry is nil.
-func decodeFlags(entry []byte) xdr.Uint32 {
-	if entry == nil {
-		return 0
+func (o *operation) isTarget(change *ledgerview.Change) bool {
+	return bytes.Equal(change.Key, o.targetKey)
+}
+
+// isPossible reports whether a classic operation can create, update or remove the entry of change.
+func (o *operation) isPossible(change *ledgerview.Change) bool {
+	isRemoval := change.After == nil
+	isUpdate := !change.IsCreation && !isRemoval
+	switch change.GetEntryType() {
+	case xdr.LedgerEntryTypeAccount, xdr.LedgerEntryTypeData:
+		return isUpdate || o.isTarget(change)
+	case xdr.LedgerEntryTypeTrustline:
+		return isUpdate || o.isTarget(change) || isRemoval && o.isRevocation() && isShareLine(change.Key)
+	case xdr.LedgerEntryTypeOffer:
+		return !change.IsCreation || o.isTarget(change)
+	case xdr.LedgerEntryTypeClaimableBalance: // checkBalances compares the ID, the asset and the amount of one that is not empty.
+		return o.isTarget(change) || change.IsCreation && o.isRevocation() && getClaimableAmount(change.After) > 0
+	case xdr.LedgerEntryTypeLiquidityPool:
+		return isUpdate || bytes.Equal(o.targetKey, getShareLineKey(o.getSource(), getEntryID(change))) || isRemoval && o.isRevocation()
+	default:
+		return false
 	}
-	return xdr.Uint32(xdr.LedgerEntryView(entry).MustData().MustTrustLine().MustFlags().MustValue())
+}
+
+func getClaimableAmount(entry []byte) int64 {
+	return xdr.LedgerEntryView(entry).MustData().MustClaimableBalance().MustAmount().MustValue()
+}
+
+// getTarget returns the LedgerKey of the entry that a classic operation must change, or nil, and whether it exists afterwards.
+// It leaves out an entry whose change no reply reads, or that checkBalances requires.
+func (o *operation) getTarget() (key []byte, exists bool) {
+	switch body := o.body; body.Type {
+	case xdr.OperationTypeCreateAccount:
+		return ledgerview.EncodeBalanceKey(*body.CreateAccountOp.Destination.Ed25519, ledgerview.NativeAsset), true
+	case xdr.OperationTypeAccountMerge:
+		return ledgerview.EncodeBalanceKey(o.getSource(), ledgerview.NativeAsset), false
+	case xdr.OperationTypeChangeTrust:
+		return ledgerview.EncodeBalanceKey(o.getSource(), getLineAsset(body.ChangeTrustOp.Line)), body.ChangeTrustOp.Limit > 0
+	case xdr.OperationTypeAllowTrust, xdr.OperationTypeSetTrustLineFlags:
+		trustor, asset := o.transaction.GetAuthorizationTarget(o.index)
+		return ledgerview.EncodeBalanceKey(trustor.Key, asset), true
+	case xdr.OperationTypeManageData:
+		data := xdr.LedgerKeyData{AccountId: newAccountID(o.getSource()), DataName: body.ManageDataOp.DataName}
+		return encodeKey(xdr.LedgerKey{Type: xdr.LedgerEntryTypeData, Data: &data}), body.ManageDataOp.DataValue != nil
+	case xdr.OperationTypeManageSellOffer, xdr.OperationTypeCreatePassiveSellOffer, xdr.OperationTypeManageBuyOffer:
+		return o.getCreatedOfferKey(), true
+	case xdr.OperationTypeCreateClaimableBalance:
+		return ledgerview.EncodeClaimableBalanceKey(*o.getResult().CreateClaimableBalanceResult.BalanceId.V0), true
+	case xdr.OperationTypeClaimClaimableBalance:
+		return ledgerview.EncodeClaimableBalanceKey(*body.ClaimClaimableBalanceOp.BalanceId.V0), false
+	case xdr.OperationTypeClawbackClaimableBalance:
+		return ledgerview.EncodeClaimableBalanceKey(*body.ClawbackClaimableBalanceOp.BalanceId.V0), false
+	case xdr.OperationTypePayment:
+		return o.getOwnLineKey(body.PaymentOp), true
+	case xdr.OperationTypeSetOptions:
+		if body.SetOptionsOp.Signer != nil && o.version >= versionWithSponsors {
+			return ledgerview.EncodeBalanceKey(o.getSource(), ledgerview.NativeAsset), true
+		}
+	case xdr.OperationTypeRevokeSponsorship:
+		if key := body.RevokeSponsorshipOp.LedgerKey; key != nil {
+			return encodeKey(*key), true
+		}
+	}
+	return nil, false
+}
+
+func (o *operation) getResult() *xdr.OperationResultTr {
+	results, _ := o.transaction.Result.OperationResults() // The parser has found one of its type for each operation.
+	return results[o.index].Tr
+}
+
+func (o *operation) getCreatedOfferKey() []byte {
+	success := movement.GetOfferResult(o.getResult())
+	if success == nil || success.Offer.Effect != xdr.ManageOfferEffectManageOfferCreated {
+		return nil
+	}
+	return ledgerview.EncodeOfferKey(o.getSource(), int64(success.Offer.Offer.OfferId))
+}
+
+// getOwnLineKey returns the trust line of a payment to its own source, or nil. A statement has its rows only if that line has a change.
+func (o *operation) getOwnLineKey(payment *xdr.PaymentOp) []byte {
+	source := o.getSource()
+	if movement.NewMuxedAddress(payment.Destination).Key != source {
+		return nil
+	}
+	if asset := ledgerview.NewAsset(payment.Asset); asset.IsIssued() && !asset.IsIssuedBy(source) {
+		return ledgerview.EncodeBalanceKey(source, asset)
+	}
+	return nil
+}
+
+func newAccountID(account [32]byte) xdr.AccountId {
+	return xdr.AccountId{Ed25519: new(xdr.Uint256(account))}
+}
+
+func encodeKey(key xdr.LedgerKey) []byte {
+	encoded, _ := key.MarshalBinary() // Every field was decoded from XDR.
+	return encoded
+}
+
+func getLineAsset(line xdr.ChangeTrustAsset) ledgerview.Asset {
+	if line.LiquidityPool == nil {
+		return ledgerview.NewAsset(line.ToAsset())
+	}
+	parameters := line.LiquidityPool.ConstantProduct
+	id, _ := xdr.NewPoolId(parameters.AssetA, parameters.AssetB, parameters.Fee) // The operation succeeded, so its assets are in order.
+	return ledgerview.NewPoolShareAsset(id)
 }

@@ -101,7 +101,10 @@ func runSection(t *testing.T, section *scriptLine, n *testNetwork, version uint3
 				t.Fatalf("line %d at protocol %d: expected codes %v, actual %v", line.number, version, line.expectedCodes, actual)
 			}
 			// A false refusal of true meta would halt a sync from a meta source.
-			stored := ledgerview.Transaction{Envelope: result.tx.Envelope, Result: result.result, FeeChanges: result.feeChanges, Meta: result.meta}
+			stored := ledgerview.Transaction{
+				Hash: result.tx.Hash, InnerHash: result.tx.InnerHash,
+				Envelope: result.tx.Envelope, Result: result.result, FeeChanges: result.feeChanges, Meta: result.meta,
+			}
 			if err := effects.CheckClassic(&stored, network.ID(unitTestPassphrase), n.ledger.Version); err != nil {
 				t.Fatalf("line %d at protocol %d: the meta is refused: %v", line.number, version, err)
 			}
