@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -31,12 +32,13 @@ type ledgerKeys struct {
 	// assetContracts has the contracts with an event that named their asset.
 	assetContracts map[[32]byte]struct{}
 	participants   participantState
+	netChanges     netChanges
 }
 
 // resetKeys keeps only the buffers of l.
 func (l *ledgerKeys) resetKeys() {
 	*l = ledgerKeys{
-		envelopes: l.envelopes, usedKeySlots: l.usedKeySlots, participants: l.participants,
+		envelopes: l.envelopes, usedKeySlots: l.usedKeySlots, participants: l.participants, netChanges: l.netChanges,
 		assets: map[string]*assetState{}, assetContracts: map[[32]byte]struct{}{},
 	}
 }
@@ -66,15 +68,16 @@ func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledg
 	if length := len(b.entries); cap(b.entries) < length+length/16 { // append grows a large slice by only a quarter
 		b.entries = slices.Grow(b.entries, length)
 	}
-	b.participants.startLedger(ledger.Meta != nil)
+	b.participants.startLedger()
 	err := ledgerview.VisitResults(ledger.Results, b.addResult)
-	if err == nil && ledger.Meta != nil { // The meta gives the outcomes of the envelopes, so it goes first.
+	if err == nil && ledger.Meta != nil { // The events are part of the outcomes of the envelopes, so it goes first.
 		visitor := ledgerview.MetaVisitor{VisitEvent: b.addEvent, VisitChange: func(change *ledgerview.Change) {
 			if b.addChange(change); visitChange != nil {
 				visitChange(change)
 			}
 		}}
-		err = ledgerview.VisitLedgerMeta(ledger.Meta, visitor)
+		visitor.StartTransaction = func(index int) { b.participants.transactionIndex = index }
+		err = cmp.Or(ledgerview.VisitLedgerMeta(ledger.Meta, visitor), b.netChanges.flush(b.addMember))
 	}
 	if err == nil {
 		b.envelopes, err = archive.AppendEnvelopes(b.envelopes[:0], ledger.Transactions)
@@ -122,16 +125,30 @@ func (b *Builder) addEnvelopes(hasMeta bool) (err error) {
 		b.addAsset([]byte(ledgerview.NativeAsset)) // of the fees
 	}
 	for _, envelope := range b.envelopes {
+		b.participants.current = outcomeUnknown
 		if hasMeta {
-			if b.memo, err = ledgerview.GetMemo(envelope); err != nil {
-				return err
-			}
+			err = b.startEnvelope(envelope)
 		}
-		if err := ledgerview.VisitEnvelope(envelope, visitor); err != nil {
+		if err = cmp.Or(err, ledgerview.VisitEnvelope(envelope, visitor)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// startEnvelope finds the memo and the outcome of an envelope, and adds the keys of its footprint.
+func (b *Builder) startEnvelope(envelope []byte) (err error) {
+	if b.memo, err = ledgerview.GetMemo(envelope); err != nil {
+		return err
+	}
+	hash, err := archive.ComputeTransactionHash(b.networkID, envelope)
+	if err != nil {
+		return err
+	}
+	if b.participants.selectOutcome(hash); b.participants.current&outcomeSuccess == 0 {
+		return nil
+	}
+	return ledgerview.VisitWritableKeys(envelope, b.addWritableKey)
 }
 
 // addOperation adds the keys of the classic events that no change of an entry
@@ -157,12 +174,12 @@ func (b *Builder) addChange(change *ledgerview.Change) {
 	if change.ChangesBalance() || entryType == xdr.LedgerEntryTypeOffer {
 		b.addAccount(owner, flagHistory)
 	}
-	b.addChangedParticipant(change)
-	visitLists(change, b.addMember)
 	if entryType == xdr.LedgerEntryTypeAccount {
 		b.addAccountEntry(owner, change.Key)
 		return
 	}
+	b.addSponsor(change)
+	b.netChanges.addChange(change)
 	if change.IsCreation && entryType == xdr.LedgerEntryTypeTrustline {
 		b.addKey(newHolderKey(change.Key))
 	}

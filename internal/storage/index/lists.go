@@ -125,19 +125,63 @@ func (l List) GetSelection() (selection ledgerview.Selection, isSelective bool) 
 	return ledgerview.Selection{Account: owner, MetaScope: ledgerview.MetaOfAll}, true
 }
 
-// IsCreatedBy reports whether change creates an entry of l. It uses the Must accessors of views.
-func (l List) IsCreatedBy(change *ledgerview.Change) (isCreated bool) {
-	visitLists(change, func(change *ledgerview.Change, kind listKind, owner []byte) {
-		isCreated = isCreated || (change.IsCreation && kind == l.Kind && bytes.Equal(owner, l.Owner))
-	})
-	return isCreated
+// IsWrittenBy reports whether change gives an entry a value that belongs to l. It uses the Must accessors of views.
+func (l List) IsWrittenBy(change *ledgerview.Change) (isWritten bool) {
+	if change.After != nil {
+		visitLists(change, func(_ *ledgerview.Change, kind listKind, owner []byte) {
+			isWritten = isWritten || (kind == l.Kind && bytes.Equal(owner, l.Owner))
+		})
+	}
+	return isWritten
 }
 
-// visitLists visits each list that has the entry which change creates or removes. An evicted entry stays in its lists.
-func visitLists(change *ledgerview.Change, visit func(change *ledgerview.Change, kind listKind, owner []byte)) {
-	if !change.IsCreation && change.After != nil {
+// netChanges holds the net change of each entry that may enter or leave a list in one ledger: its value before the
+// first change and after the last. The state proves both. No hash covers the values between, so no list may depend on them.
+type netChanges struct {
+	indexes map[string]int
+	changes []ledgerview.Change
+}
+
+// addChange takes the changes in stored order. That is their order of effect, since only operations and upgrades change such entries.
+func (n *netChanges) addChange(change *ledgerview.Change) {
+	switch change.GetEntryType() {
+	case xdr.LedgerEntryTypeOffer, xdr.LedgerEntryTypeData:
+		if !change.IsCreation && change.After != nil {
+			return // The key determines their lists.
+		}
+	case xdr.LedgerEntryTypeClaimableBalance, xdr.LedgerEntryTypeLiquidityPool:
+	default:
+		if change.Stage == ledgerview.StageEviction || !ledgerview.IsContractBalanceKey(change.Key) {
+			return // An evicted entry stays in its lists.
+		}
+	}
+	if index, isKnown := n.indexes[string(change.Key)]; isKnown {
+		n.changes[index].After = change.After
 		return
 	}
+	if n.indexes == nil {
+		n.indexes = map[string]int{}
+	}
+	n.indexes[string(change.Key)], n.changes = len(n.changes), append(n.changes, *change)
+}
+
+// flush visits each list that has an entry which the ledger creates or removes, and then forgets the ledger.
+func (n *netChanges) flush(visit func(change *ledgerview.Change, kind listKind, owner []byte)) error {
+	err := xdr.TryVoid(func() {
+		for index := range n.changes {
+			if change := &n.changes[index]; change.IsCreation == (change.After != nil) {
+				visitLists(change, visit)
+			}
+		}
+	})
+	clear(n.indexes)
+	clear(n.changes)
+	n.changes = n.changes[:0]
+	return err
+}
+
+// visitLists visits each list that has the value after change, or else the value that it removes.
+func visitLists(change *ledgerview.Change, visit func(change *ledgerview.Change, kind listKind, owner []byte)) {
 	entry := xdr.LedgerEntryView(change.After)
 	if entry == nil {
 		entry = change.Before

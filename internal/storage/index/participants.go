@@ -1,8 +1,6 @@
 package index
 
 import (
-	"encoding/binary"
-
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
@@ -38,17 +36,18 @@ func NewParticipantKey(account [32]byte, role Role, includesFailed bool) Key {
 }
 
 // NewContractAccountKey returns the key of the ledgers with an operation that invokes a contract directly, or
-// with a change of its data. NewContractKey has the events that it emits, and NewContractTopicKey those that name it.
+// that succeeds with write access to its data. NewContractKey has the events that it emits, and NewContractTopicKey those that name it.
 func NewContractAccountKey(contractID chain.Hash) Key { return newFlaggedKey(contractID, flagContract) }
 
-// outcome is what the result and the meta say about a transaction.
+// outcome is what the result and the hashed events say about a transaction.
 type outcome uint8
 
 const (
 	outcomeSuccess outcome = 1 << iota
-	// outcomeContractCall is that of a successful call.
-	outcomeContractCall
 	outcomeAssetEvent
+
+	// outcomeUnknown gives every flag that another outcome does.
+	outcomeUnknown = outcomeSuccess | outcomeAssetEvent
 )
 
 // getFlags returns the flags of a participant with role.
@@ -60,15 +59,20 @@ func (o outcome) getFlags(role Role) Flags {
 	return flags
 }
 
-// participantState matches envelopes to outcomes without hashing them. Every applied transaction changes its
-// source account before its operations, so an envelope gets the outcomes of all transactions that change its source there.
+// getCallFlags returns the flags of a participant of a contract call, which is a payment if it has the event of an asset.
+func (o outcome) getCallFlags() Flags {
+	if o&outcomeAssetEvent != 0 {
+		return o.getFlags(RolePayment)
+	}
+	return o.getFlags(RoleOperation)
+}
+
+// participantState matches envelopes to outcomes by their hashes, as readers do, so that no unproven change decides a flag.
 type participantState struct {
-	hasMeta  bool
 	outcomes []outcome // in apply order
-	// bySource is keyed by the first word of an account. A collision only adds candidates.
-	bySource map[uint64]outcome
-	// sources has the keys of bySource that the transaction with transactionIndex has changed.
-	sources          []uint64
+	// indexes has the first index in outcomes of each transaction hash.
+	indexes map[chain.Hash]int
+	// transactionIndex is that of the transaction whose meta is being visited.
 	transactionIndex int
 
 	current outcome    // of the envelope that is being visited
@@ -77,73 +81,63 @@ type participantState struct {
 	sponsors [][32]byte
 }
 
-func (p *participantState) startLedger(hasMeta bool) {
-	if clear(p.bySource); p.bySource == nil {
-		p.bySource = map[uint64]outcome{}
+func (p *participantState) startLedger() {
+	if clear(p.indexes); p.indexes == nil {
+		p.indexes = map[chain.Hash]int{}
 	}
-	*p = participantState{
-		hasMeta: hasMeta, outcomes: p.outcomes[:0], bySource: p.bySource, sources: p.sources[:0], named: p.named[:0], sponsors: p.sponsors,
-	}
+	p.outcomes, p.named = p.outcomes[:0], p.named[:0]
 }
 
 func (p *participantState) addResult(transaction *ledgerview.Transaction) {
-	// The type of the first operation follows feeCharged, the code, the count and that operation's code.
-	result, typeOffset := transaction.Result, 8+4+4+4
-	if !transaction.InnerHash.IsZero() {
-		typeOffset += len(chain.Hash{}) + 8 + 4
+	var current outcome
+	if transaction.IsSuccessful() {
+		current = outcomeSuccess
 	}
-	switch {
-	case !transaction.IsSuccessful():
-		p.outcomes = append(p.outcomes, 0)
-	case len(result) >= typeOffset+4 && binary.BigEndian.Uint32(result[typeOffset:]) == uint32(xdr.OperationTypeInvokeHostFunction):
-		p.outcomes = append(p.outcomes, outcomeSuccess|outcomeContractCall)
-	default:
-		p.outcomes = append(p.outcomes, outcomeSuccess)
+	p.outcomes = append(p.outcomes, current)
+	if first, isRepeated := p.indexes[transaction.Hash]; isRepeated { // A set can hold one transaction with different signatures.
+		p.outcomes[first] = outcomeUnknown
+	} else {
+		p.indexes[transaction.Hash] = transaction.Index
 	}
 }
 
-func getSourceKey(account *[32]byte) uint64 { return binary.LittleEndian.Uint64(account[:]) }
+// addAssetEvent marks the transaction whose meta is being visited.
+func (p *participantState) addAssetEvent() {
+	if p.transactionIndex < len(p.outcomes) {
+		p.outcomes[p.transactionIndex] |= outcomeAssetEvent
+	}
+}
 
-// addChangedParticipant records the sources of a transaction, and adds the owners of what a contract call changes.
-func (b *Builder) addChangedParticipant(change *ledgerview.Change) {
-	state := &b.participants
-	if change.Stage > ledgerview.StageOperation || change.TransactionIndex >= len(state.outcomes) {
+// selectOutcome sets p.current, unless no result has hash.
+func (p *participantState) selectOutcome(hash chain.Hash) {
+	if index, isFound := p.indexes[hash]; isFound {
+		p.current = p.outcomes[index]
+	}
+}
+
+// addSponsor adds the sponsor of a new claimable balance. A revocation of pool shares creates it for the sponsor
+// of their trust line, whom the envelope does not name.
+func (b *Builder) addSponsor(change *ledgerview.Change) {
+	if !change.IsCreation || change.GetEntryType() != xdr.LedgerEntryTypeClaimableBalance {
 		return
 	}
-	if state.transactionIndex != change.TransactionIndex {
-		state.transactionIndex, state.sources = change.TransactionIndex, state.sources[:0]
+	if sponsor := ledgerview.GetSponsor(change.After); sponsor != nil {
+		b.addAccount([32]byte(sponsor), outcomeSuccess.getFlags(RoleOperation))
 	}
-	owner, hasOwner := ledgerview.GetOwner(change.Key)
-	switch current := state.outcomes[change.TransactionIndex]; {
-	case change.GetEntryType() == xdr.LedgerEntryTypeContractData:
-		const idOffset = 8 // after the types of the entry and of the address
-		if binary.BigEndian.Uint32(change.Key[4:]) == uint32(xdr.ScAddressTypeScAddressTypeContract) {
-			b.addAccount([32]byte(change.Key[idOffset:]), flagContract)
-		}
-	case change.IsCreation && change.GetEntryType() == xdr.LedgerEntryTypeClaimableBalance:
-		// A revocation of pool shares creates it for the sponsor of their trust line, whom the envelope does not name.
-		if extension := xdr.LedgerEntryView(change.After).MustExt(); extension.MustV() == 1 {
-			if sponsor, isPresent := extension.MustV1().MustSponsoringId().MustUnwrap(); isPresent {
-				b.addAccount([32]byte(sponsor.MustEd25519().MustRaw()), current.getFlags(RoleOperation))
-			}
-		}
-	case current == 0 || !hasOwner:
-	case change.Stage < ledgerview.StageOperation:
-		if source, count := getSourceKey(&owner), len(state.sources); count == 0 || state.sources[count-1] != source {
-			state.sources = append(state.sources, source)
-			state.bySource[source] |= current
-		}
-	case current&outcomeContractCall != 0:
-		b.addAccount(owner, current.getFlags(RolePayment))
+}
+
+// addWritableKey adds the owner of an entry that a successful contract transaction can write.
+func (b *Builder) addWritableKey(key []byte) {
+	if owner, hasOwner := ledgerview.GetOwner(key); hasOwner {
+		b.addAccount(owner, b.participants.current.getCallFlags())
+	} else if contractID, isContractData := ledgerview.GetDataContract(key); isContractData {
+		b.addAccount(contractID, flagContract)
 	}
 }
 
 // addSources adds the fee source and the source of an envelope.
-func (b *Builder) addSources(source [32]byte) {
+func (b *Builder) addSources([32]byte) {
 	state := &b.participants
-	if state.current = state.bySource[getSourceKey(&source)]; !state.hasMeta {
-		state.current = outcomeSuccess | outcomeAssetEvent
-	}
 	state.sponsors = state.sponsors[:0]
 	b.addNamedAccounts(state.current.getFlags(RoleTransaction))
 }
@@ -183,9 +177,7 @@ func (b *Builder) addParticipants(source [32]byte, body xdr.OperationBodyView) {
 	case xdr.OperationTypeInvokeHostFunction:
 		b.addInvokedContract(body.MustInvokeHostFunctionOp().MustHostFunction())
 		b.addNamedAccounts(0) // An argument or an authorization is no participation.
-		if state.current&outcomeAssetEvent != 0 {
-			flags = state.current.getFlags(RolePayment)
-		}
+		flags = state.current.getCallFlags()
 	}
 	b.addAccount(source, flags)
 	b.addNamedAccounts(flags)
@@ -212,9 +204,7 @@ func (b *Builder) addTransfer(contractID [32]byte, topics []xdr.ScValView) {
 	}
 	isAsset := b.isAssetContract(contractID, topics[len(topics)-1])
 	if isAsset {
-		for _, source := range b.participants.sources {
-			b.participants.bySource[source] |= outcomeAssetEvent
-		}
+		b.participants.addAssetEvent()
 	}
 	if isAsset && len(topics) == maxIndexedTopics && string(name) != "transfer" {
 		topics = topics[1:] // Before protocol 23 the administrator precedes the holder.

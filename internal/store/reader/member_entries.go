@@ -19,7 +19,7 @@ import (
 
 // This file extracts the entries of a list from ledgers, on the stores that hold these.
 
-// readEntriesRequest selects entries of List: those with Keys that Ledger changed, or else those of Members that it added.
+// readEntriesRequest selects entries of List: those with Keys that Ledger changed, or else those of Members that it wrote.
 type readEntriesRequest struct {
 	Ledger  chain.Sequence
 	Keys    [][]byte
@@ -124,7 +124,7 @@ func (r *readEntriesRequest) extractVersions(visitMeta func(ledgerview.MetaVisit
 	}
 	err := visitMeta(ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
 		_, isSelected := isEvicted[string(change.Key)]
-		if !isSelected && len(r.Members) > 0 && r.List.IsCreatedBy(change) {
+		if !isSelected && len(r.Members) > 0 && r.List.IsWrittenBy(change) {
 			_, isSelected = slices.BinarySearch(r.Members, index.GetEntryMember(change.Key))
 		}
 		if isSelected {
