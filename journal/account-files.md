@@ -22,11 +22,24 @@ every row has the same unquoted comma looks correct, so the header is required.
 
 Comments and rows with extra fields, which earlier releases accepted, are refused with their line.
 
-## What remains
+## A shift with the right field count
 
-A row with one field too many and another missing is valid CSV. No reader can detect that.
+A row with one field too many and another missing is valid CSV. This entry first said that no reader can detect that, and its script was deleted. That was wrong: the other rows show it.
+A shift selects another account only if several columns have accounts, and it then leaves the first or the last of those without one.
+
+| Option | Verdict |
+|---|---|
+| Refuse a field that starts with a space, as in `Acme, Inc.` | No. It is another guess, and misses `1,000` |
+| Every other column of accounts has an account or is empty | No. `Acme, Inc.,,G...` moves an empty note into that column |
+| All rows have their accounts in the same columns | Chosen |
+
+It costs the files whose second column of accounts is optional; the message says to delete that column. A file in which every row has the same shift still passes,
+since it equals a valid file whose one column has text.
 
 ## Check
 
 161 variants of four sample files, as people and spreadsheets save them (measured): 120 gave the same balances, 41 were refused, and none gave another result. The refused ones
 are empty, have a total, a second header row or a Markdown fence, or have text in or instead of the account.
+
+After the rule on shifts, 146 variants of a list and three tables, one of contracts and one with two columns of accounts (measured): 136 gave the same balances, and none another result.
+The 10 refused ones have no account or have a Markdown fence.

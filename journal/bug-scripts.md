@@ -56,7 +56,7 @@ Three scripts in `reports/` accept the refusals of the strict account files and 
 | `failed_admission_copy_is_resolved.py` | The same | A state file that cannot be written, and stays in status until it can: `identity/new_store_cannot_write_identity.py` |
 | `deleted_admission_copy_stays_in_status.py` | The admission file beside the directory | A new node after an earlier one, under a read-only parent: `identity/predecessor_directory_under_deployed_mounts.py` |
 | `predecessor_directory_without_external_admission.py` | The same | It had become equal to `identity/predecessor_directory_served_without_leader.py` |
-| `undetected_shift_of_column.py` | Guessing shifted columns | It was an expected failure whose input is valid CSV, so no program can tell it from a correct file. Shifts that change the number of fields: `reports/extra_field_shifts_column.py` |
+| `undetected_shift_of_column.py` | Guessing shifted columns | It was an expected failure, deleted in the wrong belief that no program can detect it. It is restored, and [passes](account-files.md) |
 | The variant `--undercount` of `consensus/new_store_first.py` | Membership by count | The script without it |
 
 ## What the scripts found in the new consensus

@@ -25,6 +25,12 @@ func CheckAccount(text string) error {
 	return CheckClassicAccount(text)
 }
 
+// isAccount reports whether CheckAccount accepts field.
+func isAccount(field string) bool {
+	_, err := movement.ParseContractAddress(field)
+	return err == nil || strkey.IsValidEd25519PublicKey(field)
+}
+
 // CheckClassicAccount returns an error unless text is a G... address.
 func CheckClassicAccount(text string) error {
 	if strkey.IsValidEd25519PublicKey(text) {
@@ -72,7 +78,8 @@ type row struct {
 
 // ParseAccounts reads a list of accounts, or one column of a CSV file. column is a title or a number from 1. If it is
 // empty, only one column may have accounts. Every row below the header must have the header's number of fields, and
-// an account in that column. Empty rows, and titles above the header, are skipped. warn receives a header with an unusual title.
+// an account in each column that has any. Empty rows, and titles above the header, are skipped.
+// warn receives a header with an unusual title.
 func ParseAccounts(content []byte, column string, warn func(message string)) ([]string, error) {
 	rows, err := readRows(content)
 	if err != nil {
@@ -114,7 +121,26 @@ func ParseAccounts(content []byte, column string, warn func(message string)) ([]
 			return nil, fmt.Errorf("line %d, column %d: %w", current.line, index+1, err)
 		}
 	}
+	if err := checkAccountColumns(rows); err != nil {
+		return nil, err
+	}
 	return accounts, nil
+}
+
+// checkAccountColumns requires that all rows have their accounts in the same columns. A row with one field too many and
+// another missing has the right field count, but a shift that moves an account into one column leaves another without its own.
+func checkAccountColumns(rows []row) error {
+	for index := range rows[0].fields {
+		present := slices.IndexFunc(rows, func(current row) bool { return isAccount(current.fields[index]) })
+		if present < 0 {
+			continue
+		}
+		if absent := slices.IndexFunc(rows, func(current row) bool { return !isAccount(current.fields[index]) }); absent >= 0 {
+			return fmt.Errorf("line %d has no account in column %d, unlike line %d, so its fields may be shifted; "+
+				"quote each field that contains the delimiter, or delete that column", rows[absent].line, index+1, rows[present].line)
+		}
+	}
+	return nil
 }
 
 func readRows(content []byte) (rows []row, err error) {
@@ -146,13 +172,11 @@ func readRows(content []byte) (rows []row, err error) {
 
 // selectDelimiter returns the delimiter with which the most lines have an account as a whole field.
 func selectDelimiter(text string) rune {
-	isAccount := func(field string) bool {
-		return strkey.IsValidEd25519PublicKey(strings.Trim(strings.TrimSpace(field), `"`))
-	}
+	isQuotedAccount := func(field string) bool { return isAccount(strings.Trim(strings.TrimSpace(field), `"`)) }
 	lineCounts := map[rune]int{}
 	for line := range strings.Lines(text) {
 		for _, delimiter := range delimiters {
-			if slices.ContainsFunc(strings.Split(line, string(delimiter)), isAccount) {
+			if slices.ContainsFunc(strings.Split(line, string(delimiter)), isQuotedAccount) {
 				lineCounts[delimiter]++
 			}
 		}
@@ -162,7 +186,7 @@ func selectDelimiter(text string) rune {
 
 // isAddress reports whether field has an address, valid or not. The issuer in CODE:ISSUER is part of a name.
 func isAddress(field string) bool {
-	if strkey.IsValidEd25519PublicKey(field) {
+	if isAccount(field) {
 		return true
 	}
 	_, err := ledgerview.ParseAsset(field)

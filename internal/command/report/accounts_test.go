@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/keypair"
+
+	"ledgersync/internal/stellar/movement"
 )
 
 var (
@@ -135,6 +137,10 @@ func TestParseAccountsRefusesShiftedColumns(t *testing.T) {
 		"\"Deposit\",\"Payout\"\n\"1\",\"$3\",NA\n\"2\",\"$3\",NA",
 		"\"Deposit\",\"Payout\"\n\"1\",\"$3\",\"$1\"\n\"2\",\"$3\",\"$2\"",
 		"# of orders,Name,Deposit,Payout\n3,Jane,$3,$1\n5,Acme, Inc.,$3,$2",
+		"Name,Deposit,Payout\nA,$3,$1\nAcme, Inc.,$3",
+		"Name,Deposit,Payout\nAcme, Inc.,$3\nA,$3,$1",
+		"Name,Note,Deposit,Payout\nA,,$3,$1\nAcme, Inc.,,$3",
+		"Name,City,Payout,Deposit,Note\nA,B,$1,$3,\nA,$2,$3,late, paid",
 		"A,$3,$1\nAcme, Inc.,$3,$2",
 		"Doe, J.,$3,$1\nRoe, R.,$3,$2",
 	} {
@@ -142,6 +148,16 @@ func TestParseAccountsRefusesShiftedColumns(t *testing.T) {
 			if actual, err := parseTemplate(content, column); err == nil || !strings.HasPrefix(err.Error(), "line ") {
 				t.Errorf("%q, column %q: expected an error that names a line, actual %q, error %v", content, column, actual, err)
 			}
+		}
+	}
+}
+
+func TestParseAccountsReadsATableOfContracts(t *testing.T) {
+	contract := movement.NewContractAddress([32]byte{1}).String()
+	for _, delimiter := range delimiters {
+		actual, err := parseTemplate(strings.ReplaceAll("name|address\nvault|"+contract, "|", string(delimiter)), "")
+		if err != nil || !slices.Equal(actual, []string{contract}) {
+			t.Errorf("delimiter %q: expected %s, actual %q and error %v", delimiter, contract, actual, err)
 		}
 	}
 }

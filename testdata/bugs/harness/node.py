@@ -82,6 +82,12 @@ def list_transactions(port: int, ledgers: Iterable[int], query: str = "") -> lis
     return [transaction for reply in replies for transaction in reply["transactions"]]
 
 
+def list_created_accounts(port: int, ledgers: Iterable[int]) -> list[str]:
+    transactions = [transaction for transaction in list_transactions(port, ledgers) if transaction["successful"]]
+    operations = [operation for transaction in transactions for operation in transaction["operations"]]
+    return [operation["account"] for operation in operations if operation["type"] == "create_account"]
+
+
 def find_busiest_account(port: int, ledgers: Iterable[int]) -> str:
     """Returns the most frequent source account in ledgers."""
     sources = [transaction["source_account"] for transaction in list_transactions(port, ledgers, "?limit=200")]
