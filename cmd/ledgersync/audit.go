@@ -31,44 +31,46 @@ Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage, 3 intact but
 		Example: "  ledgersync audit --node http://127.0.0.1:8000 > audit.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			client, err := node.newClient()
-			if err != nil {
-				return err
-			}
-			defer client.Close()
-			client.RetryTimeout = statusRetryTimeout
-			// A transfer that breaks off starts again, so nothing is printed before its end.
-			var report bytes.Buffer
-			err = client.Get(command.Context(), "/v1/audit", func(body io.Reader) error {
-				report.Reset()
-				_, err := report.ReadFrom(body)
-				return err
+			return node.runQuery(nodeQuery{endsAtWatermark: true}, func(query *nodeQuery) error {
+				return runAudit(command, query.client, skipVerification)
 			})
-			var summary protocol.Audit
-			if err == nil {
-				err = json.Unmarshal(report.Bytes(), &summary)
-			}
-			if err == nil {
-				_, err = report.WriteTo(command.OutOrStdout())
-			}
-			if err != nil {
-				return err
-			}
-			if len(summary.UnavailableRanges) > 0 {
-				return fmt.Errorf("the node has no intact copy of ledgers %v", summary.UnavailableRanges)
-			}
-			if !skipVerification && summary.Watermark > 0 {
-				err = verifyAuditedLedgers(command, client, summary.Watermark)
-			}
-			if err == nil && summary.State == protocol.StateHalted && summary.Halt != nil {
-				err = &exitError{exitNoGoodCopy, fmt.Errorf("the node is halted at ledger %d of %d: %s", summary.Watermark, summary.Target, statustext.Sanitize(summary.Halt.Message))}
-			}
-			return err
 		},
 	}
 	node.register(command)
 	command.Flags().BoolVar(&skipVerification, "no-verify", false, "do not reread the stored data; fail only on ledgers that the node knows to be unavailable, or a halt")
 	return command
+}
+
+func runAudit(command *cobra.Command, client *nodeclient.Client, skipsVerification bool) error {
+	client.RetryTimeout = statusRetryTimeout
+	// A transfer that breaks off starts again, so nothing is printed before its end.
+	var report bytes.Buffer
+	err := client.Get(command.Context(), "/v1/audit", func(body io.Reader) error {
+		report.Reset()
+		_, err := report.ReadFrom(body)
+		return err
+	})
+	var summary protocol.Audit
+	if err == nil {
+		err = json.Unmarshal(report.Bytes(), &summary)
+	}
+	if err == nil {
+		_, err = report.WriteTo(command.OutOrStdout())
+	}
+	if err != nil {
+		return err
+	}
+	if len(summary.UnavailableRanges) > 0 {
+		return fmt.Errorf("the node has no intact copy of ledgers %v", summary.UnavailableRanges)
+	}
+	if !skipsVerification && summary.Watermark > 0 {
+		err = verifyAuditedLedgers(command, client, summary.Watermark)
+	}
+	if err == nil && summary.State == protocol.StateHalted && summary.Halt != nil {
+		message := statustext.Sanitize(summary.Halt.Message)
+		err = &exitError{exitNoGoodCopy, fmt.Errorf("the node is halted at ledger %d of %d: %s", summary.Watermark, summary.Target, message)}
+	}
+	return err
 }
 
 func verifyAuditedLedgers(command *cobra.Command, client *nodeclient.Client, watermark chain.Sequence) error {

@@ -60,17 +60,18 @@ func runBackup(command *cobra.Command, node *nodeFlags, location, metricsPath st
 	if options.Concurrency < 0 || options.Concurrency > maxBackupConcurrency {
 		return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, maxBackupConcurrency)
 	}
-	client, err := node.newClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
+	return node.runQuery(nodeQuery{endsAtWatermark: true}, func(query *nodeQuery) error {
+		return writeBackup(command, query, metricsPath, options)
+	})
+}
+
+func writeBackup(command *cobra.Command, query *nodeQuery, metricsPath string, options backup.Options) error {
 	reporter := progress.Start(command.ErrOrStderr(), "backup", "ledgers")
 	options.Warn = func(message string) { reporter.Printf("note: %s", message) }
 	options.Progress = func(summary backup.Summary) {
 		reporter.Update(progress.State{Done: summary.LedgersDone, Total: uint64(summary.End.Ledger), Detail: humanize.Bytes(uint64(summary.BytesWritten))})
 	}
-	summary, err := backup.Run(command.Context(), client, options)
+	summary, err := backup.Run(command.Context(), query.client, options)
 	if reporter.Finish(); err != nil {
 		return err
 	}
@@ -80,7 +81,9 @@ func runBackup(command *cobra.Command, node *nodeFlags, location, metricsPath st
 	if err != nil {
 		return err
 	}
-	if summary.IncompleteReason == "" {
+	// A node that was current when the command started is syncing whenever a new ledger is on its way.
+	wasCurrent := !query.coverage.MayBeBehind && !summary.IsNodeHalted
+	if wasCurrent || summary.IncompleteReason == "" {
 		return writeBackupMetrics(metricsPath, options.Output.String(), summary.End.Ledger)
 	}
 	err = fmt.Errorf("the backup is valid up to ledger %d, but incomplete: %s", summary.End.Ledger, statustext.Sanitize(summary.IncompleteReason))

@@ -69,11 +69,12 @@ func runDigest(command *cobra.Command, flags *digestFlags) error {
 	if err != nil {
 		return err
 	}
-	client, err := flags.node.newClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
+	return flags.node.runQuery(nodeQuery{endsAtWatermark: expected.Ledger == 0}, func(query *nodeQuery) error {
+		return printDigest(command, query.client, flags, expected)
+	})
+}
+
+func printDigest(command *cobra.Command, client *nodeclient.Client, flags *digestFlags, expected chain.Anchor) error {
 	if expected.Ledger == 0 {
 		status, err := client.GetStatus(command.Context())
 		if err != nil {

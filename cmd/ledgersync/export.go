@@ -13,6 +13,7 @@ import (
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/sep54"
+	"ledgersync/internal/wire/nodeclient"
 )
 
 const maxExportConcurrency = 256
@@ -28,6 +29,8 @@ type exportFormat struct {
 	name    string
 	layout  export.LakeLayout
 	parquet export.ParquetOptions
+	// hasCheckFlag is true if --check-files is given, with either value.
+	hasCheckFlag bool
 }
 
 func (f exportFormat) validate() error {
@@ -36,7 +39,7 @@ func (f exportFormat) validate() error {
 		return newUsageError("--format is %.60q, expected %s, %s or %s", f.name, formatArchive, formatDataLake, formatParquet)
 	case f.name != formatDataLake && f.layout != export.LakeLayout{}:
 		return newUsageError("--ledgers-per-batch and --batches-per-partition need --format %s", formatDataLake)
-	case f.name != formatParquet && f.parquet != export.ParquetOptions{}:
+	case f.name != formatParquet && (f.parquet != export.ParquetOptions{} || f.hasCheckFlag):
 		return newUsageError("--from, --to, --ledgers-per-file and --check-files need --format %s", formatParquet)
 	case ledgers.Last != 0 && ledgers.Last < ledgers.First:
 		return newUsageError("--to is %d, expected at least --from, which is %d", ledgers.Last, ledgers.First)
@@ -65,7 +68,7 @@ It exits 1 and names each existing object whose meta contradicts the node's.
 
 With --format parquet it writes the tables ledgers, transactions, operations,
 movements and token_movements for the ledgers --from to --to. Running it again
-adds the missing rows.`,
+adds the missing rows, and replaces damaged files.`,
 		Example: `  ledgersync export --node http://127.0.0.1:8000 --output archive
   ledgersync export --node http://127.0.0.1:8000 --format parquet --from 1000000 --output tables`,
 		Args: cobra.NoArgs,
@@ -84,12 +87,14 @@ adds the missing rows.`,
 	command.Flags().Uint32Var((*uint32)(&format.parquet.Ledgers.Last), "to", 0, "last `ledger` of Parquet tables (default: the watermark)")
 	command.Flags().Uint32Var(&format.parquet.LedgersPerFile, "ledgers-per-file", 0,
 		fmt.Sprintf("`number` of ledgers in a file of new Parquet tables (default %d)", export.DefaultLedgersPerFile))
-	command.Flags().BoolVar(&format.parquet.ChecksFiles, "check-files", false,
-		"read the existing Parquet files of the range whole, and replace damaged ones")
+	command.Flags().Bool("check-files", true,
+		"read the existing Parquet files of the range whole, and replace damaged ones; =false reads only their footers")
 	return command
 }
 
 func runExport(command *cobra.Command, node *nodeFlags, options export.Options, format exportFormat) error {
+	checkFlag := command.Flag("check-files")
+	format.hasCheckFlag, format.parquet.SkipsCheck = checkFlag.Changed, checkFlag.Value.String() == "false"
 	zeroError := rejectZeroCounts(command, "ledgers-per-batch", "batches-per-partition", "from", "to", "ledgers-per-file")
 	if err := cmp.Or(format.validate(), zeroError); err != nil {
 		return err
@@ -106,11 +111,12 @@ func runExport(command *cobra.Command, node *nodeFlags, options export.Options, 
 	if options.Concurrency < 0 || options.Concurrency > maxExportConcurrency {
 		return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, maxExportConcurrency)
 	}
-	client, err := node.newClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
+	return node.runQuery(nodeQuery{endsAtWatermark: format.parquet.Ledgers.Last == 0}, func(query *nodeQuery) error {
+		return writeExport(command, query.client, options, format)
+	})
+}
+
+func writeExport(command *cobra.Command, client *nodeclient.Client, options export.Options, format exportFormat) (err error) {
 	reporter := progress.Start(command.ErrOrStderr(), "export", "ledgers")
 	options.Progress = func(summary export.Summary) {
 		total := uint64(summary.Checkpoint + 1 - max(summary.FirstLedger, 1))
@@ -129,6 +135,10 @@ func runExport(command *cobra.Command, node *nodeFlags, options export.Options, 
 	reporter.Finish()
 	if err != nil {
 		return fmt.Errorf("export: %w", err)
+	}
+	if summary.OutdatedKey != "" {
+		command.PrintErrf("warning: an earlier version wrote files outside this range, such as %s, which lack rows; "+
+			"export without --from and --to to replace them.\n", summary.OutdatedKey)
 	}
 	_, err = fmt.Fprint(command.OutOrStdout(), describeExport(format.name, options.Directory, summary))
 	return err

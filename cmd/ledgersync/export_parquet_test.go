@@ -67,6 +67,33 @@ func killExport(t *testing.T, node, directory string) {
 	process.waitForExit()
 }
 
+// requireEveryBalance compares the sums of the movements in directory with the node's balances of accounts and contracts.
+func requireEveryBalance(t *testing.T, node, directory string) {
+	t.Helper()
+	const sums = `CREATE VIEW sums AS SELECT account, asset, sum(amount) AS total FROM (
+		SELECT recipient AS account, asset, amount FROM 'movements/*.parquet' WHERE credits_recipient UNION ALL
+		SELECT sender, asset, -amount FROM 'movements/*.parquet' WHERE debits_sender) WHERE account[1] IN ('G', 'C') GROUP BY ALL; `
+	accounts := writeTestFile(t, "accounts.txt", testutil.QueryDuckDB(t, directory, sums+"SELECT DISTINCT account FROM sums"))
+	startCommand(t, "balances", "--node", node, "--accounts", accounts, "--output", filepath.Join(directory, "balances.csv")).
+		requireExit(t, exitSuccess)
+	require.Empty(t, testutil.QueryDuckDB(t, directory, sums+`SELECT account, asset, balance, total
+		FROM sums FULL JOIN read_csv('balances.csv', all_varchar = true) USING (account, asset)
+		WHERE asset NOT SIMILAR TO 'C[A-Z2-7]{55}' AND coalesce(balance::DECIMAL(38, 7), 0) != coalesce(total, 0)`))
+}
+
+func TestParquetExportGivesTheBalancesAfterTheBugsOfEarlyProtocols(t *testing.T) {
+	t.Parallel()
+	testutil.FindTool(t, "duckdb")
+	source, directory := testutil.ListCoreChains(t)[0], t.TempDir()
+	node := startSyncFromMirror(t, source.ArchiveDirectory, "--trusted-hash", source.TrustedHash).waitForOutput(t, endpointMarker)
+	startCommand(t, "status", "--wait", "--node", node).requireExit(t, exitSuccess)
+	startCommand(t, "export", "--node", node, "--format", "parquet", "--output", directory).requireExit(t, exitSuccess)
+	requireEveryBalance(t, node, directory)
+	require.Equal(t, "true|0|true", testutil.QueryDuckDB(t, directory, `SELECT count(*) FILTER (type = 'adjustment') > 0,
+		count(*) - count(DISTINCT id), list(transaction_id ORDER BY filename, file_row_number) = list_sort(list(transaction_id))
+		FROM read_parquet('movements/*.parquet', filename = true, file_row_number = true)`))
+}
+
 func TestParquetExportResumesAndEqualsHorizonAndTheBalances(t *testing.T) {
 	t.Parallel()
 	testutil.FindTool(t, "duckdb")
@@ -104,15 +131,7 @@ func TestParquetExportResumesAndEqualsHorizonAndTheBalances(t *testing.T) {
 		FROM 'operations/*.parquet' o JOIN 'transactions/*.parquet' t ON t.id = transaction_id ORDER BY o.id`)
 	requireRows("0|true", `SELECT count(*) - count(DISTINCT id), count(*) FILTER (type = 'contract_transfer') > 0 FROM 'movements/*.parquet'`)
 
-	// The movements add up to every balance, apart from the lumens of genesis.
-	const sums = `CREATE VIEW sums AS SELECT account, asset, sum(amount) AS total FROM (
-		SELECT recipient AS account, asset, amount FROM 'movements/*.parquet' WHERE credits_recipient UNION ALL
-		SELECT sender, asset, -amount FROM 'movements/*.parquet' WHERE debits_sender) WHERE account LIKE 'G%' GROUP BY ALL; `
-	accounts := writeTestFile(t, "accounts.txt", testutil.QueryDuckDB(t, directory, sums+"SELECT DISTINCT account FROM sums"))
-	startCommand(t, "balances", "--node", node, "--accounts", accounts, "--output", filepath.Join(directory, "balances.csv")).
-		requireExit(t, exitSuccess)
-	requireRows("XLM|100000000000.0000000", sums+`SELECT asset, coalesce(balance::DECIMAL(38, 7), 0) - coalesce(total, 0) AS difference
-		FROM sums FULL JOIN read_csv('balances.csv', all_varchar = true) USING (account, asset) WHERE difference != 0`)
+	requireEveryBalance(t, node, directory)
 	token := testutil.QueryDuckDB(t, directory, "SELECT min(token) FROM 'token_movements/*.parquet'")
 	startCommand(t, "holders", token, "--node", node, "--output", filepath.Join(directory, "holders.csv")).requireExit(t, exitSuccess)
 	requireRows("true|0", `WITH moved AS (FROM 'token_movements/*.parquet' WHERE token = '`+token+`'),

@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/nodeidentity"
 )
 
 // nodeFlags selects the node that a client command reads from.
@@ -29,6 +30,7 @@ func (f *nodeFlags) register(command *cobra.Command) {
 type nodeConfiguration struct {
 	config.Query
 	config.Membership
+	nodeID, dataDirectory string
 }
 
 // readConfiguration returns the zero value without --config.
@@ -40,6 +42,9 @@ func (f *nodeFlags) readConfiguration() (settings nodeConfiguration, err error) 
 	flags.String(config.FileFlag, f.configPath, "")
 	settings.Query.AddFlags(flags)
 	settings.Membership.AddFlags(flags)
+	config.AddNodeIDFlag(flags, &settings.nodeID)
+	flags.StringVar(&settings.dataDirectory, "data", "", "")
+	config.MarkPaths(flags, "data")
 	config.UseDecimalIntegers(flags)
 	err = applyConfiguration(f.command, flags, config.SyncSection)
 	return settings, err
@@ -51,8 +56,9 @@ func (f *nodeFlags) newClient() (*nodeclient.Client, error) {
 		return nil, err
 	}
 	url, token := f.url, strings.TrimSpace(os.Getenv(config.TokenVariable))
+	var expectedNode nodeidentity.Set
 	if url == "" && f.configPath != "" {
-		url = settings.GetLocalURL()
+		url, expectedNode = settings.locateNode(f.configPath)
 	}
 	if url = cmp.Or(url, os.Getenv("LEDGERSYNC_NODE")); url == "" {
 		return nil, newUsageError("--node is required; set it to the URL of the node's query endpoint, or give --config")
@@ -66,6 +72,7 @@ func (f *nodeFlags) newClient() (*nodeclient.Client, error) {
 	if err != nil {
 		return nil, newUsageError("--node: %v", err)
 	}
+	client.ExpectedNode = expectedNode
 	if f.url == "" && settings.TLSCertificateFile != "" {
 		if err := client.PinCertificate(settings.TLSCertificateFile); err != nil {
 			return nil, newUsageError("tls_certificate: %w", err)

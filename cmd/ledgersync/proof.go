@@ -42,15 +42,12 @@ func newProofCreateCommand() *cobra.Command {
 			case anchor == 0 && command.Flags().Changed("anchor"):
 				return newUsageError("--anchor is 0, expected the transaction's ledger or a later one")
 			}
-			client, err := node.newClient()
-			if err != nil {
-				return err
-			}
-			defer client.Close()
 			var summary proof.Summary
-			err = writeOutput(command, outputPath, func(output io.Writer) (err error) {
-				summary, err = proof.Create(command.Context(), client, hash, anchor, output)
-				return err
+			err = writeOutput(command, outputPath, func(output io.Writer) error {
+				return node.runQuery(nodeQuery{}, func(query *nodeQuery) (err error) {
+					summary, err = proof.Create(command.Context(), query.client, hash, anchor, output)
+					return err
+				})
 			})
 			if errors.Is(err, proof.ErrInvalidAnchor) {
 				return newUsageError("--anchor is %d, below the transaction's ledger %d", anchor, summary.Ledger)

@@ -27,8 +27,6 @@ type reportFlags struct {
 	parameterFlags []string
 	// endFlags names the flags that select the last ledger. Without them, the answer is as of the watermark.
 	endFlags []string
-	// omitsLastLedger is true if no row says at which ledger the answer ends.
-	omitsLastLedger bool
 }
 
 func (f *reportFlags) register(command *cobra.Command) {
@@ -53,35 +51,17 @@ func (f *reportFlags) selectsWatermark(command *cobra.Command) bool {
 	return len(f.endFlags) > 0 && !slices.ContainsFunc(f.endFlags, command.Flags().Changed)
 }
 
-// run calls write with the node's client, the parameters that were set, and the output.
-func (f *reportFlags) run(command *cobra.Command, write func(*nodeclient.Client, url.Values, io.Writer) error) error {
-	client, err := f.node.newClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	parameters := url.Values{}
+// run calls write with the query, whose parameters are those that were set, and the output.
+func (f *reportFlags) run(command *cobra.Command, write func(*nodeQuery, io.Writer) error) error {
+	query := nodeQuery{endsAtWatermark: f.selectsWatermark(command), parameters: url.Values{}}
 	for _, name := range f.parameterFlags {
 		if flag := command.Flag(name); flag.Changed {
-			parameters.Set(strings.ReplaceAll(name, "-", "_"), flag.Value.String())
+			query.parameters.Set(strings.ReplaceAll(name, "-", "_"), flag.Value.String())
 		}
 	}
-	var coverage report.Coverage
-	err = writeOutput(command, f.outputPath, func(output io.Writer) (err error) {
-		if f.selectsWatermark(command) {
-			coverage, err = report.DescribeCoverage(command.Context(), client, parameters)
-		}
-		if err != nil {
-			return err
-		}
-		return write(client, parameters, output)
+	err := writeOutput(command, f.outputPath, func(output io.Writer) error {
+		return f.node.runQuery(query, func(query *nodeQuery) error { return write(query, output) })
 	})
-	switch {
-	case coverage.MayBeBehind:
-		fmt.Fprintln(command.ErrOrStderr(), "warning:", statustext.Sanitize(coverage.Description))
-	case coverage.Description != "" && (f.omitsLastLedger || err != nil): // A "not found" has no time either.
-		printNotes(command, []string{coverage.Description})
-	}
 	if failure, isReply := errors.AsType[*nodeclient.StatusError](err); isReply && failure.StatusCode == http.StatusBadRequest {
 		return newUsageError("%w", failure)
 	}
@@ -116,8 +96,8 @@ With several accounts, or --accounts, it writes all statements below one header.
 			if _, err := movement.ParseAccountAddress(account); err != nil {
 				return newUsageError("ACCOUNT: %w, or a muxed M... address", report.CheckAccount(account))
 			}
-			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				summary, err := report.WriteStatement(command.Context(), client, account, parameters, output)
+			return flags.run(command, func(query *nodeQuery, output io.Writer) error {
+				summary, err := report.WriteStatement(command.Context(), query.client, account, query.parameters, output)
 				if err != nil {
 					return err
 				}
@@ -125,7 +105,7 @@ With several accounts, or --accounts, it writes all statements below one header.
 					fmt.Fprintf(command.ErrOrStderr(), "No movement matches. The search ended at ledger %d.\n", summary.LastLedger)
 				}
 				printNotes(command, slices.Concat(summary.OtherPayments, summary.Notes))
-				flags.omitsLastLedger = !summary.HasClosingBalance
+				query.omitsLastLedger = !summary.HasClosingBalance
 				return nil
 			})
 		},
@@ -158,8 +138,8 @@ and written once. An account may be a contract, whose SEP-41 tokens are listed t
 			if err != nil {
 				return err
 			}
-			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				summary, err := report.WriteBalances(command.Context(), client, accounts, hasTokens, parameters, output)
+			return flags.run(command, func(query *nodeQuery, output io.Writer) error {
+				summary, err := report.WriteBalances(command.Context(), query.client, accounts, hasTokens, query.parameters, output)
 				if err == nil && summary.AbsentCount > 0 {
 					fmt.Fprintf(command.ErrOrStderr(), "%d of %d accounts did not exist at that ledger.\n", summary.AbsentCount, len(accounts))
 				}
@@ -218,8 +198,8 @@ func newHoldersCommand() *cobra.Command {
 			if err := checkAssetOrContract(asset); err != nil {
 				return newUsageError("%w", err)
 			}
-			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				notes, err := report.WriteHolders(command.Context(), client, asset, parameters, output)
+			return flags.run(command, func(query *nodeQuery, output io.Writer) error {
+				notes, err := report.WriteHolders(command.Context(), query.client, asset, query.parameters, output)
 				printNotes(command, notes)
 				return err
 			})
@@ -244,8 +224,8 @@ func newLedgerCommand() *cobra.Command {
 			if len(times) == 0 {
 				return newUsageError("--at is required; set it to an RFC 3339 time or a date")
 			}
-			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				return report.WriteLedgers(command.Context(), client, times, parameters, output)
+			return flags.run(command, func(query *nodeQuery, output io.Writer) error {
+				return report.WriteLedgers(command.Context(), query.client, times, query.parameters, output)
 			})
 		},
 	}

@@ -26,8 +26,8 @@ func setStateReport(command *cobra.Command, check func(string) error, write writ
 		if err := check(subject); err != nil {
 			return newUsageError("%w", err)
 		}
-		return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-			return write(command.Context(), client, subject, parameters, output)
+		return flags.run(command, func(query *nodeQuery, output io.Writer) error {
+			return write(command.Context(), query.client, subject, query.parameters, output)
 		})
 	}
 	flags.register(command)
@@ -72,8 +72,8 @@ func newEntriesCommand() *cobra.Command {
 		Example: "  ledgersync state entries AAAABgAAAAHX... --at 2024-12-31 --node http://127.0.0.1:8000",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, keys []string) error {
-			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				return report.WriteEntries(command.Context(), client, keys, parameters, output)
+			return flags.run(command, func(query *nodeQuery, output io.Writer) error {
+				return report.WriteEntries(command.Context(), query.client, keys, query.parameters, output)
 			})
 		},
 	}

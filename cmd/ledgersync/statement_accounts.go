@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"net/url"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -12,7 +11,6 @@ import (
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/command/report"
 	"ledgersync/internal/command/statustext"
-	"ledgersync/internal/wire/nodeclient"
 )
 
 // accountFileFlags is the flags that select the accounts of a file.
@@ -43,15 +41,15 @@ func runStatements(command *cobra.Command, arguments []string, flags *reportFlag
 	if err != nil {
 		return err
 	}
-	flags.omitsLastLedger = true
-	return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
+	return flags.run(command, func(query *nodeQuery, output io.Writer) error {
+		query.omitsLastLedger = true
 		reporter := progress.Start(command.ErrOrStderr(), "statement", "accounts")
 		defer reporter.Finish()
 		var doneCount, emptyCount uint64
-		err := report.WriteStatements(command.Context(), client, accounts, parameters, output, func(result *report.AccountStatement) {
+		visit := func(result *report.AccountStatement) {
 			notes := slices.Concat(result.OtherPayments, result.Notes)
 			if result.IsAbsent {
-				notes = []string{"The account has never existed."}
+				notes, query.reportsAbsence = []string{"The account has never existed up to the node's watermark."}, true
 			}
 			for _, note := range notes {
 				reporter.Printf("note: %s: %s", result.Account, statustext.Sanitize(note))
@@ -61,7 +59,8 @@ func runStatements(command *cobra.Command, arguments []string, flags *reportFlag
 			}
 			doneCount++
 			reporter.Update(progress.State{Done: doneCount, Total: uint64(len(accounts))})
-		})
+		}
+		err := report.WriteStatements(command.Context(), query.client, accounts, query.parameters, output, visit)
 		if err == nil && emptyCount > 0 {
 			reporter.Printf("%d of %d accounts have no row.", emptyCount, len(accounts))
 		}

@@ -30,6 +30,7 @@ func checkStatementsOfManyAccounts(t *testing.T, node, busyAccount string) {
 	run("--accounts", file, "--from", "60").
 		requireExit(t, exitSuccess, absent+": The account has never existed", "Duplicate account", "1 of 21 accounts have no row")
 	run("--accounts", file, "--asset", "USD:"+absent).requireExit(t, exitFailure, "statement of "+accounts[0], "does not exist")
+	run("--accounts", file, "--to-time", "1999-12-31").requireExit(t, exitFailure, "statement of "+accounts[0], "no ledger closed by")
 	run("--accounts", file, "--to", "5000").requireExit(t, exitFailure, "above the watermark")
 	run("--accounts", file, "--from-time", "yesterday").requireExit(t, exitUsage, "yesterday")
 	run().requireExit(t, exitUsage, "no account is given")

@@ -11,7 +11,6 @@ import (
 
 	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/platform/jsonreply"
-	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -71,9 +70,7 @@ func runStatus(command *cobra.Command, flags *statusFlags) error {
 	defer source.close()
 	var status *protocol.Status
 	if flags.isWaiting {
-		if source.node != nil {
-			source.node.RetryTimeout = 0 // each poll is a retry
-		}
+		source.retryTimeout = 0 // each poll is a retry
 		status, err = statustext.WaitUntilSynced(ctx, source.fetchStatus, command.ErrOrStderr())
 	} else {
 		status, err = source.fetchStatus(ctx)
@@ -95,10 +92,11 @@ func writeStatus(output io.Writer, status *protocol.Status, asJSON bool) error {
 }
 
 // statusSource asks the query endpoint. With --config alone it first asks the
-// coordinators, since this machine may run no store. One of its clients may be nil.
+// coordinators, since this machine may run no store. Either leader or node may be nil.
 type statusSource struct {
-	leader *transport.LeaderClient
-	node   *nodeclient.Client
+	leader       *transport.LeaderClient
+	node         *nodeFlags
+	retryTimeout time.Duration
 }
 
 func openStatusSource(flags *nodeFlags) (source statusSource, err error) {
@@ -113,8 +111,9 @@ func openStatusSource(flags *nodeFlags) (source statusSource, err error) {
 			source.leader = transport.NewLeaderClient(credentials, settings.CoordinatorAddresses)
 		}
 	}
-	if source.node, err = flags.newClient(); err == nil {
-		source.node.RetryTimeout, source.node.StallTimeout = statusRetryTimeout, 2*statusRetryTimeout
+	if client, err := flags.newClient(); err == nil {
+		client.Close()
+		source.node, source.retryTimeout = flags, statusRetryTimeout
 	} else if source.leader == nil {
 		return source, errors.Join(leaderError, err)
 	}
@@ -125,9 +124,17 @@ func (s statusSource) close() {
 	if s.leader != nil {
 		s.leader.Close()
 	}
-	if s.node != nil {
-		s.node.Close()
+}
+
+// fetchNodeStatus locates the node again for each request, since a sync command that starts later may take another port.
+func (s statusSource) fetchNodeStatus(ctx context.Context) (*protocol.Status, error) {
+	client, err := s.node.newClient()
+	if err != nil {
+		return nil, err
 	}
+	defer client.Close()
+	client.RetryTimeout, client.StallTimeout = s.retryTimeout, 2*statusRetryTimeout
+	return client.GetStatus(ctx)
 }
 
 func (s statusSource) fetchStatus(ctx context.Context) (*protocol.Status, error) {
@@ -142,7 +149,7 @@ func (s statusSource) fetchStatus(ctx context.Context) (*protocol.Status, error)
 			return nil, err
 		}
 	}
-	status, err := s.node.GetStatus(ctx)
+	status, err := s.fetchNodeStatus(ctx)
 	if err != nil {
 		return nil, errors.Join(leaderError, err)
 	}

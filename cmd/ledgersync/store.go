@@ -42,7 +42,9 @@ func newStoreCommand() *cobra.Command {
 'ledgersync store add NAME'. One with a member's name and an empty disk is refilled from the others.`,
 		Example: "  ledgersync store --config ledgersync.toml --data /var/lib/ledgersync/store --name store-0 --listen :8000",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return runStore(command.Context(), &options) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runStore(command.Context(), &options, command.Flag(config.FileFlag).Value.String())
+		},
 	}
 	flags := command.Flags()
 	options.addFlags(flags, "`directory` of the segments", "127.0.0.1:7711")
@@ -62,7 +64,7 @@ func newStoreCommand() *cobra.Command {
 	return makeConfigurable(command)
 }
 
-func runStore(ctx context.Context, options *storeOptions) error {
+func runStore(ctx context.Context, options *storeOptions, configPath string) error {
 	credentials, err := options.resolve(options.Resolve)
 	if err != nil {
 		return err
@@ -109,7 +111,9 @@ func runStore(ctx context.Context, options *storeOptions) error {
 				handler := query.NewHandler(source, query.Options{
 					Guard: guard, CloneHandler: cloneHandler, CORSOrigins: protection.CORSOrigins, MemoryBytes: queryBytes,
 				})
-				return endpoint.Serve(ctx, queryListener, protection.GetCertificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))
+				identities := listStoreIdentities(options.nodeID, options.directory, configPath)
+				instrumented := query.InstrumentHandler(handler, prometheus.DefaultRegisterer)
+				return endpoint.Serve(ctx, queryListener, protection.GetCertificate, identities.WrapHandler(instrumented))
 			},
 		})
 	})

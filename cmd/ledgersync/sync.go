@@ -67,6 +67,7 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 	// The stores reload the files themselves. This reports the result here too.
 	go access.WatchFiles(command.Context(), subscribeToHangups(), nil)
 	options.Spec.WorkerMemoryMB, options.Spec.Environment = int(workerMemoryMB), listLogVariables(command)
+	options.Spec.Environment = append(options.Spec.Environment, listSupervisorVariables(command.Flag(config.FileFlag).Value.String())...)
 	if options.Spec.RoleEnvironment, err = listRoleVariables(command); err != nil {
 		return err
 	}

@@ -73,13 +73,24 @@ func runVerify(command *cobra.Command, options *verifyOptions) error {
 	if options.TrustedHashList, err = archive.LoadAnchors(options.trustedHashesPath, nil); err != nil {
 		return newUsageError("--trusted-hashes: %v", err)
 	}
-	report, err := options.verifyTarget(command)
+	if options.backup == "" {
+		return options.node.runQuery(nodeQuery{endsAtWatermark: options.To == 0}, func(query *nodeQuery) error {
+			report, err := verifyNode(command, query.client, options.Options)
+			return options.printResult(command, report, err)
+		})
+	}
+	report, err := options.verifyBackup(command)
+	return options.printResult(command, report, err)
+}
+
+// printResult takes the result of a verification, and returns the command's error.
+func (o *verifyOptions) printResult(command *cobra.Command, report *verify.Report, err error) error {
 	switch {
 	case errors.Is(err, verify.ErrInvalidRange):
 		return newUsageError("%v; check --from, --to and --trusted-hash", err)
 	case err != nil:
 		return err
-	case options.isJSON:
+	case o.isJSON:
 		err = jsonreply.WriteIndented(command.OutOrStdout(), report)
 	default:
 		_, err = io.WriteString(command.OutOrStdout(), formatVerifyReport(report))
@@ -87,21 +98,13 @@ func runVerify(command *cobra.Command, options *verifyOptions) error {
 	return cmp.Or(err, report.GetError())
 }
 
-func (o *verifyOptions) verifyTarget(command *cobra.Command) (*verify.Report, error) {
-	if o.backup != "" {
-		store, err := objectstore.Open(o.backup)
-		if err != nil {
-			return nil, newUsageError("--backup: %w", err)
-		}
-		defer showVerifyProgress(command, &o.Options).Finish()
-		return verify.RunBackup(command.Context(), clonesource.NewBackup(store), o.Options)
-	}
-	client, err := o.node.newClient()
+func (o *verifyOptions) verifyBackup(command *cobra.Command) (*verify.Report, error) {
+	store, err := objectstore.Open(o.backup)
 	if err != nil {
-		return nil, err
+		return nil, newUsageError("--backup: %w", err)
 	}
-	defer client.Close()
-	return verifyNode(command, client, o.Options)
+	defer showVerifyProgress(command, &o.Options).Finish()
+	return verify.RunBackup(command.Context(), clonesource.NewBackup(store), o.Options)
 }
 
 func verifyNode(command *cobra.Command, client *nodeclient.Client, options verify.Options) (*verify.Report, error) {

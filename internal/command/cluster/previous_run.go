@@ -21,6 +21,12 @@ const (
 	childExitTimeout = 4 * protocol.FailureTimeout
 )
 
+// ReadQueryAddress returns the query address of the sync command that runs, or was killed, in the data directory at path, or "".
+func ReadQueryAddress(path string) string {
+	address, _ := os.ReadFile(filepath.Join(path, runningFileName)) // The caller checks which node answers at any address.
+	return string(address)
+}
+
 // WaitForPreviousChildren waits until the children of a killed supervisor have released the query port and their directories.
 func (d *Directory) WaitForPreviousChildren(ctx context.Context) {
 	address, err := os.ReadFile(d.getPath(runningFileName))

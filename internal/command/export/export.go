@@ -57,6 +57,8 @@ type Options struct {
 type Summary struct {
 	// FirstLedger is set by RunParquet.
 	FirstLedger chain.Sequence
+	// OutdatedKey, if not empty, is a Parquet file outside the range that has an earlier schema version.
+	OutdatedKey string
 	// Checkpoint is the last ledger of the archive.
 	Checkpoint chain.Sequence
 	// CheckpointHash is its hash, which the file TrustedHashesName of the archive also holds if HasTrustedHashes is true.

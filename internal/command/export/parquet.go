@@ -10,10 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/command/warehouse"
+	"ledgersync/internal/query/statement"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/wire/nodeclient"
 )
 
@@ -29,8 +31,8 @@ type ParquetOptions struct {
 	Ledgers chain.Range
 	// LedgersPerFile is the size of a partition. By default it is that of the existing files, or DefaultLedgersPerFile.
 	LedgersPerFile uint32
-	// ChecksFiles reads each existing file whole before it is kept, and replaces the partition of a damaged one.
-	ChecksFiles bool
+	// SkipsCheck keeps an existing file after reading only its footer. Otherwise the partition of a damaged file is replaced.
+	SkipsCheck bool
 }
 
 // A partition is an aligned range of ledgers. It has one file in each table, which holds consecutive ledgers of it.
@@ -41,13 +43,13 @@ type parquetExporter struct {
 	watermark      chain.Sequence
 	networkID      chain.Hash
 	ledgersPerFile chain.Sequence
-	checksFiles    bool
+	skipsCheck     bool
 	// listedKeys has the files that existed at the start.
 	listedKeys map[string]bool
 }
 
 // RunParquet exports a range of ledgers as the tables of package warehouse, and checks them against the node's content digests.
-// Running it again, with any range, keeps every row and adds those that are missing.
+// Running it again, with any range, keeps every row and adds those that are missing. It replaces files of an earlier schema version.
 func RunParquet(ctx context.Context, client *nodeclient.Client, options Options, selection ParquetOptions) (Summary, error) {
 	status, err := getStatusWithMeta(ctx, client)
 	if err != nil {
@@ -59,7 +61,7 @@ func RunParquet(ctx context.Context, client *nodeclient.Client, options Options,
 	}
 	e := &parquetExporter{
 		exporter:  exporter{client: client, options: options, summary: Summary{FirstLedger: ledgers.First, Checkpoint: ledgers.Last}},
-		watermark: status.Watermark, networkID: archive.ComputeNetworkID(status.Identity.Passphrase), checksFiles: selection.ChecksFiles,
+		watermark: status.Watermark, networkID: archive.ComputeNetworkID(status.Identity.Passphrase), skipsCheck: selection.SkipsCheck,
 	}
 	if e.store, err = objectstore.Open(options.Directory); err != nil {
 		return Summary{}, err
@@ -81,7 +83,9 @@ func RunParquet(ctx context.Context, client *nodeclient.Client, options Options,
 		group.Go(func() error { return e.exportPartition(groupContext, part) })
 		first = part.Last + 1
 	}
-	err = cmp.Or(group.Wait(), ctx.Err())
+	if err = cmp.Or(group.Wait(), ctx.Err()); err == nil {
+		e.summary.OutdatedKey, err = e.findOutdatedFile(ctx, ledgers)
+	}
 	return e.summary, err
 }
 
@@ -104,12 +108,12 @@ func (e *parquetExporter) exportPartition(ctx context.Context, requested chain.R
 		ledgers = chain.Range{First: min(ledgers.First, description.FirstLedger), Last: max(ledgers.Last, description.LastLedger)}
 	}
 	for _, description := range descriptions {
-		if description.FirstLedger == ledgers.First && description.LastLedger == ledgers.Last {
+		if description.IsCurrent() && description.GetRange() == ledgers {
 			completeCount++
 		}
 	}
 	isKept := completeCount == len(warehouse.Tables)
-	if isKept && e.checksFiles {
+	if isKept && !e.skipsCheck {
 		if isKept, err = e.checkPartition(ctx, start); err != nil {
 			return fmt.Errorf("%s: %w", e.store, err)
 		}
@@ -157,6 +161,8 @@ func (e *parquetExporter) writeTables(ctx context.Context, outputs map[string]io
 	writer := warehouse.NewWriter(outputs, e.networkID, warehouse.Description{
 		SchemaVersion: warehouse.SchemaVersion, LedgersPerFile: uint32(e.ledgersPerFile),
 		FirstLedger: ledgers.First, LastLedger: ledgers.Last, LastLedgerHash: top.Hash,
+	}, func(holder movement.Address, ledger chain.Sequence) ([]statement.Record, error) {
+		return e.readStatement(ctx, holder, ledger)
 	})
 	var parsed ledgermeta.Ledger
 	err = e.readMeta(ctx, &digests, ledgers.Last, func([]byte) error {

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"ledgersync/internal/command/warehouse"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/chain"
 )
@@ -98,6 +99,24 @@ func (e *parquetExporter) describePartition(ctx context.Context, start chain.Seq
 	return descriptions, hasFiles, nil
 }
 
+// findOutdatedFile returns a file of an earlier schema version outside the partitions of exported, or "". So that a run costs
+// only its own range, it reads the first partition and those beside exported. The outdated partitions always include one of
+// those, unless runs with --from and --to have skipped some and have reported that.
+func (e *parquetExporter) findOutdatedFile(ctx context.Context, exported chain.Range) (string, error) {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(e.listedKeys)), func(key string) bool {
+		return !strings.HasPrefix(key, warehouse.TableLedgers+"/")
+	})
+	start, _ := slices.BinarySearch(keys, getParquetKey(warehouse.TableLedgers, e.getPartitionStart(exported.First)))
+	end, _ := slices.BinarySearch(keys, getParquetKey(warehouse.TableLedgers, e.getPartitionStart(exported.Last)+1))
+	for _, key := range slices.Concat(keys[:min(start, 1)], keys[max(start-1, 0):start], keys[end:min(end+1, len(keys))]) {
+		description, isIntact, err := e.readDescription(ctx, key)
+		if err != nil || isIntact && !description.IsCurrent() {
+			return key, err
+		}
+	}
+	return "", nil
+}
+
 // checkPartition reads the files of a partition, and reports whether each has its checksum.
 func (e *parquetExporter) checkPartition(ctx context.Context, start chain.Sequence) (isIntact bool, _ error) {
 	for _, table := range warehouse.Tables {
@@ -119,7 +138,16 @@ func (e *parquetExporter) checkPartition(ctx context.Context, start chain.Sequen
 }
 
 // readDescription reports a file without a valid footer as not intact. A failed read is an error.
-func (e *parquetExporter) readDescription(ctx context.Context, key string) (_ warehouse.Description, isIntact bool, _ error) {
+// It starts again if an export of another range replaces the file meanwhile.
+func (e *parquetExporter) readDescription(ctx context.Context, key string) (description warehouse.Description, isIntact bool, err error) {
+	err = httpclient.Retry(ctx, e.client.RetryTimeout, func() httpclient.Attempt {
+		description, isIntact, err = e.readFooter(ctx, key)
+		return httpclient.Attempt{Err: err, IsTransient: errors.Is(err, objectstore.ErrConflict)}
+	})
+	return description, isIntact, err
+}
+
+func (e *parquetExporter) readFooter(ctx context.Context, key string) (_ warehouse.Description, isIntact bool, _ error) {
 	input, sizeBytes, err := objectstore.OpenReaderAt(ctx, e.store, key)
 	if err != nil {
 		return warehouse.Description{}, false, err
@@ -148,8 +176,9 @@ func (r *readAtErrorRecorder) ReadAt(buffer []byte, offset int64) (int, error) {
 // checkDescription returns an error unless this export could have written the file key.
 func (e *parquetExporter) checkDescription(ctx context.Context, key string, description *warehouse.Description) error {
 	switch {
-	case description.SchemaVersion != warehouse.SchemaVersion:
-		return fmt.Errorf("%s has schema version %d, expected %d; give a new location", key, description.SchemaVersion, warehouse.SchemaVersion)
+	case description.SchemaVersion > warehouse.SchemaVersion:
+		return fmt.Errorf("%s has schema version %d, expected at most %d; upgrade ledgersync",
+			key, description.SchemaVersion, warehouse.SchemaVersion)
 	case chain.Sequence(description.LedgersPerFile) != e.ledgersPerFile:
 		return fmt.Errorf("%s was written with --ledgers-per-file %d, not %d", key, description.LedgersPerFile, e.ledgersPerFile)
 	case key != getParquetKey(key[:strings.IndexByte(key, '/')], e.getPartitionStart(description.FirstLedger)):

@@ -3,6 +3,7 @@ package export_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -35,8 +36,8 @@ type parquetNode struct {
 	passphrase string
 	watermark  chain.Sequence
 	handler    http.Handler
-	// checksFiles is export.ParquetOptions.ChecksFiles.
-	checksFiles bool
+	// skipsCheck is export.ParquetOptions.SkipsCheck.
+	skipsCheck bool
 }
 
 func newParquetNode(t *testing.T, transactionsPerLedger float64) *parquetNode {
@@ -49,7 +50,7 @@ func (n *parquetNode) runExport(location string, first, last chain.Sequence, led
 	status := n.source.NewStatus(n.watermark)
 	status.Identity.Passphrase = n.passphrase
 	return export.RunParquet(n.t.Context(), n.source.StartNode(n.t, status, n.handler), export.Options{Directory: location},
-		export.ParquetOptions{Ledgers: chain.Range{First: first, Last: last}, LedgersPerFile: ledgersPerFile, ChecksFiles: n.checksFiles})
+		export.ParquetOptions{Ledgers: chain.Range{First: first, Last: last}, LedgersPerFile: ledgersPerFile, SkipsCheck: n.skipsCheck})
 }
 
 // exportAll returns the files of one undisturbed export with partitions of 100 ledgers.
@@ -102,7 +103,7 @@ func TestParquetExportNeverLosesOrRepeatsARow(t *testing.T) {
 	requireFiles(t, directory, expected)
 }
 
-func TestParquetExportReplacesADamagedFileIfItChecksThem(t *testing.T) {
+func TestParquetExportReplacesADamagedFile(t *testing.T) {
 	node, directory := newParquetNode(t, 2), t.TempDir()
 	_, err := node.runExport(directory, 0, 0, 100)
 	require.NoError(t, err)
@@ -121,7 +122,6 @@ func TestParquetExportReplacesADamagedFileIfItChecksThem(t *testing.T) {
 	content := slices.Clone(expected[damagedKey])
 	content[100]++
 	require.NoError(t, os.WriteFile(filepath.Join(directory, damagedKey), content, 0o600))
-	node.checksFiles = true
 	// The request has a part of the partition, and the new files must have all its ledgers.
 	for _, expectedWrittenCount := range []uint64{5, 0} {
 		summary, err := node.runExport(directory, 150, 0, 0)
@@ -152,6 +152,10 @@ func TestParquetExportResumesBrokenRepliesAndWritesNoWrongMeta(t *testing.T) {
 
 	// No hash of the ledger covers its changes, so only the content digest shows a wrong entry.
 	node.handler, directory = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/statement") { // The wrong balance looks like an adjustment.
+			_, _ = writer.Write([]byte("{}"))
+			return
+		}
 		recorder := httptest.NewRecorder()
 		intact.ServeHTTP(recorder, request)
 		const accountEntryOfLedger130 = "\x00\x00\x00\x82\x00\x00\x00\x00\x00\x00\x00\x00"
@@ -193,6 +197,35 @@ func TestParquetExportLeavesAnotherOutputUnmodified(t *testing.T) {
 	require.NoError(t, parquet.WriteFile(filepath.Join(directory, "ledgers", "0000000000.parquet"), []struct{ Sequence int }{{1}}))
 	expected = readDirectory(t, directory)
 	requireRefusal(node, 0, "another program's file")
+}
+
+func TestParquetExportReplacesAndReportsFilesOfAnEarlierSchema(t *testing.T) {
+	node, directory := newParquetNode(t, 2), t.TempDir()
+	expected := node.exportAll()
+	_, err := node.runExport(directory, 0, 250, 100)
+	require.NoError(t, err)
+	for key, content := range readDirectory(t, directory) {
+		content = bytes.Replace(content, fmt.Appendf(nil, `"schema_version":%d`, warehouse.SchemaVersion), []byte(`"schema_version":1`), 1)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, key), content, 0o600))
+	}
+	node.skipsCheck = true // The files no longer have their checksums.
+	for _, step := range []struct {
+		first, last          chain.Sequence
+		expectedWrittenCount uint64
+		expectedOutdatedKey  string
+	}{
+		{251, 0, 10, "ledgers/0000000000.parquet"},
+		{1, 50, 5, "ledgers/0000000100.parquet"},
+		{200, 0, 0, "ledgers/0000000100.parquet"},
+		{0, 0, 5, ""},
+		{300, 0, 0, ""},
+	} {
+		summary, err := node.runExport(directory, step.first, step.last, 0)
+		if err != nil || summary.FilesWritten != step.expectedWrittenCount || summary.OutdatedKey != step.expectedOutdatedKey {
+			t.Errorf("%+v: actual summary %+v and error %v", step, summary, err)
+		}
+	}
+	requireFiles(t, directory, expected)
 }
 
 func TestParquetExportRestoresThePartitionIfNoFooterIsValid(t *testing.T) {

@@ -19,6 +19,15 @@ type Coverage struct {
 	MayBeBehind bool
 }
 
+// UnknownCoverage is that of a node that does not report its watermark.
+var UnknownCoverage = Coverage{"The node does not say where its history ends, so the answer may be out of date.", true}
+
+// IsNotFound reports whether err is the node's answer that something does not exist up to its watermark.
+func IsNotFound(err error) bool {
+	failure, isReply := errors.AsType[*nodeclient.StatusError](err)
+	return isReply && failure.Code == "not_found"
+}
+
 // DescribeCoverage asks the node for its watermark. An answer that is requested afterwards covers at least that history.
 // Of parameters it uses min_ledger.
 func DescribeCoverage(ctx context.Context, client *nodeclient.Client, parameters url.Values) (Coverage, error) {
@@ -30,7 +39,7 @@ func DescribeCoverage(ctx context.Context, client *nodeclient.Client, parameters
 	}
 	err := client.GetJSON(ctx, "/v1/watermark?"+url.Values{"min_ledger": parameters["min_ledger"]}.Encode(), &watermark)
 	if failure, isReply := errors.AsType[*nodeclient.StatusError](err); isReply && failure.StatusCode == http.StatusNotFound {
-		return Coverage{"The node does not say where its history ends, so the answer may be out of date.", true}, nil
+		return UnknownCoverage, nil
 	}
 	if err != nil {
 		return Coverage{}, err

@@ -22,7 +22,7 @@ const maxConcurrentStatements = 8
 type AccountStatement struct {
 	StatementSummary
 	Account string
-	// IsAbsent is true for an account that has never existed, and so has no rows.
+	// IsAbsent is true for an account that has never existed up to the watermark, and so has no rows.
 	IsAbsent bool
 }
 
@@ -98,16 +98,10 @@ func (p *pendingStatement) readPages(ctx context.Context, client *nodeclient.Cli
 		}
 	}
 	p.StatementSummary, p.err = readStatement(ctx, client, p.Account, parameters, sendPage)
-	p.IsAbsent = isNotFound(p.err)
-	if p.IsAbsent && parameters.Has("asset") { // The error may be about the asset instead.
-		p.IsAbsent = isNotFound(client.GetJSON(ctx, fmt.Sprintf("/v1/accounts/%s/statement?to=1", p.Account), new(struct{})))
+	if IsNotFound(p.err) { // The error may be about any parameter, so only a request without those shows that the account is absent.
+		p.IsAbsent = IsNotFound(client.GetJSON(ctx, fmt.Sprintf("/v1/accounts/%s/statement?to=1", p.Account), new(struct{})))
 	}
 	if p.IsAbsent {
 		p.err = sendPage(nil)
 	}
-}
-
-func isNotFound(err error) bool {
-	failure, isReply := errors.AsType[*nodeclient.StatusError](err)
-	return isReply && failure.Code == "not_found"
 }

@@ -1,7 +1,9 @@
 package warehouse
 
 import (
+	"cmp"
 	"fmt"
+	"math/big"
 
 	"github.com/stellar/go-stellar-sdk/strkey"
 
@@ -73,11 +75,20 @@ func newMovementRow(current *movement.Movement) MovementRow {
 	}
 	if current.LargeAmount == nil {
 		row.Amount = new(convertStroops(current.Amount))
-	} else if row.Amount = convertLargeAmount(current.GetExactAmount()); row.Amount == nil {
-		row.OversizedAmount = new(movement.FormatLargeAmount(current.GetExactAmount()))
+	} else {
+		row.setLargeAmount(current.GetExactAmount())
 	}
 	return row
 }
+
+func (r *MovementRow) setLargeAmount(stroops *big.Int) {
+	if r.Amount = convertLargeAmount(stroops); r.Amount == nil {
+		r.OversizedAmount = new(movement.FormatLargeAmount(stroops))
+	}
+}
+
+// getParentID returns the ID within which the row is numbered.
+func (r *MovementRow) getParentID() int64 { return *cmp.Or(r.OperationID, &r.TransactionID) }
 
 // addTokenMovements takes those of a contract call, which is the only operation of its transaction.
 func (b *rowBuilder) addTokenMovements(transaction *TransactionRow, movements []movement.TokenMovement) {

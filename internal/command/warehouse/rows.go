@@ -77,6 +77,8 @@ type OperationRow struct {
 type rowBuilder struct {
 	networkID      chain.Hash
 	parser         *movement.Parser
+	readStatement  StatementReader
+	checker        balanceChecker
 	ledger         LedgerRow
 	transactions   []TransactionRow
 	operations     []OperationRow
@@ -102,12 +104,16 @@ func (b *rowBuilder) convertLedger(ledger *chain.Ledger) error {
 	}
 	b.transactions, b.operations = b.transactions[:0], b.operations[:0]
 	b.movements, b.tokenMovements = b.movements[:0], b.tokenMovements[:0]
+	if ledger.Sequence == 1 {
+		return b.addGenesis()
+	}
+	b.checker.startLedger(header.Version)
 	for index := range transactions {
 		if err := b.addTransaction(&transactions[index]); err != nil {
 			return fmt.Errorf("transaction %s: %w", transactions[index].Hash, err)
 		}
 	}
-	return nil
+	return b.addAdjustments(ledger.Sequence)
 }
 
 func (b *rowBuilder) addTransaction(stored *ledgerview.Transaction) error {
@@ -133,6 +139,7 @@ func (b *rowBuilder) addTransaction(stored *ledgerview.Transaction) error {
 		}
 	}
 	b.addMovements(&row, parsed.Movements)
+	b.checker.addTransaction(parsed)
 	tokenMovements, err := movement.ListTokenMovements(stored, nil, b.networkID)
 	b.addTokenMovements(&row, tokenMovements)
 	return err

@@ -18,6 +18,7 @@ import (
 
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/query/decoded"
+	"ledgersync/internal/query/statement"
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -28,6 +29,10 @@ import (
 
 var publicNetworkID = archive.ComputeNetworkID(network.PublicNetworkPassphrase)
 
+func readEmptyStatement(movement.Address, chain.Sequence) ([]statement.Record, error) {
+	return nil, nil
+}
+
 // writeTables calls write with a Writer to the files TABLE.parquet, and returns their directory.
 func writeTables(t *testing.T, write func(*Writer)) string {
 	directory, outputs := t.TempDir(), map[string]io.Writer{}
@@ -37,7 +42,7 @@ func writeTables(t *testing.T, write func(*Writer)) string {
 		defer file.Close()
 		outputs[table] = file
 	}
-	writer := NewWriter(outputs, publicNetworkID, Description{})
+	writer := NewWriter(outputs, publicNetworkID, Description{}, readEmptyStatement)
 	write(writer)
 	require.NoError(t, writer.Close())
 	return directory
@@ -150,7 +155,7 @@ func BenchmarkWritePublicLedgers(b *testing.B) {
 		outputs[table] = io.Discard
 	}
 	for b.Loop() {
-		writer := NewWriter(outputs, publicNetworkID, Description{})
+		writer := NewWriter(outputs, publicNetworkID, Description{}, readEmptyStatement)
 		for index := range ledgers {
 			require.NoError(b, writer.WriteLedger(&ledgers[index]))
 		}

@@ -28,7 +28,7 @@ const (
 var Tables = []string{TableLedgers, TableTransactions, TableOperations, TableMovements, TableTokenMovements}
 
 // SchemaVersion must be raised with every change of the columns or of the rows that a ledger gives.
-const SchemaVersion = 1
+const SchemaVersion = 2
 
 const (
 	descriptionKey = "ledgersync"
@@ -46,6 +46,14 @@ type Description struct {
 	LastLedger     chain.Sequence `json:"last_ledger"`
 	LastLedgerHash chain.Hash     `json:"last_ledger_hash"`
 }
+
+// GetRange returns the ledgers of the file.
+func (d *Description) GetRange() chain.Range {
+	return chain.Range{First: d.FirstLedger, Last: d.LastLedger}
+}
+
+// IsCurrent reports whether the file has the rows that this version writes.
+func (d *Description) IsCurrent() bool { return d.SchemaVersion == SchemaVersion }
 
 // ErrNoDescription reports an intact Parquet file that no Writer wrote.
 var ErrNoDescription = errors.New("its footer has no valid key " + descriptionKey)
@@ -105,10 +113,10 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer to outputs, which has an element for each of Tables.
-func NewWriter(outputs map[string]io.Writer, networkID chain.Hash, description Description) *Writer {
+func NewWriter(outputs map[string]io.Writer, networkID chain.Hash, description Description, readStatement StatementReader) *Writer {
 	encoded, _ := json.Marshal(description) // It has only numbers and a hash.
 	return &Writer{
-		builder:        rowBuilder{networkID: networkID, parser: movement.NewParser(networkID)},
+		builder:        rowBuilder{networkID: networkID, parser: movement.NewParser(networkID), readStatement: readStatement},
 		ledgers:        newTableWriter[LedgerRow](outputs[TableLedgers], encoded),
 		transactions:   newTableWriter[TransactionRow](outputs[TableTransactions], encoded),
 		operations:     newTableWriter[OperationRow](outputs[TableOperations], encoded),

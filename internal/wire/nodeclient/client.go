@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/nodeidentity"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -41,6 +42,8 @@ type Client struct {
 	StallBytes   int
 	// AcceptsUnprovenMerges sends archive.AcceptUnprovenMergesHeader.
 	AcceptsUnprovenMerges bool
+	// ExpectedNode, unless empty, fails each request that another node answers with nodeidentity.ErrOtherNode.
+	ExpectedNode nodeidentity.Set
 
 	baseURL *url.URL
 	token   string
@@ -120,7 +123,7 @@ func (c *Client) send(ctx context.Context, method, path string, content []byte, 
 		body, _, err := c.openBody(ctx, method, path, content)
 		if err != nil {
 			status, isStatus := errors.AsType[*StatusError](err)
-			return httpclient.Attempt{Err: err, IsTransient: !isStatus || status.IsTransient()}
+			return httpclient.Attempt{Err: err, IsTransient: !errors.Is(err, nodeidentity.ErrOtherNode) && (!isStatus || status.IsTransient())}
 		}
 		defer body.Close()
 		observed := &observedBody{Reader: body}
@@ -179,6 +182,7 @@ func (c *Client) openBody(ctx context.Context, method, path string, content []by
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
+	c.ExpectedNode.SetHeader(request.Header)
 	var failure *StatusError
 	client := httpclient.Client{Sender: c.http, Address: c.baseURL, StallTimeout: c.StallTimeout, StallBytes: c.StallBytes, Breaker: c.breaker}
 	// A node states 1 s in each 503 of its own, which may concern one file. A lost segment would otherwise delay all others.
@@ -188,6 +192,10 @@ func (c *Client) openBody(ctx context.Context, method, path string, content []by
 	}
 	response, err := client.Do(request)
 	if err != nil {
+		return nil, 0, err
+	}
+	if err := c.ExpectedNode.CheckReply(response.Header); err != nil {
+		response.Body.Close()
 		return nil, 0, err
 	}
 	if response.StatusCode == http.StatusOK {
