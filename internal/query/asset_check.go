@@ -7,18 +7,13 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
-	"ledgersync/internal/storage/index"
 )
 
 // A mistyped asset names another one, whose empty answer looks valid.
 
-// hasEntryExisted reads no ledger to confirm a hit of the index. A false one leaves an empty answer in place of an error.
 func (h *Handler) hasEntryExisted(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (bool, error) {
-	for _, err := range h.backend.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
-		return err == nil, err
-	}
-	entry, err := h.findGenesisEntry(ledgerKey)
-	return entry != nil, err
+	version, err := h.findVersion(ctx, ledgerKey, asOf)
+	return version.Ledger != 0, err
 }
 
 // requirePastEntry returns an error, which calls the entry name, unless ledgerKey has existed at some ledger up to the watermark.

@@ -70,23 +70,26 @@ func (h *Handler) findHeldBalances(ctx context.Context, contractID chain.Hash, a
 	[]heldBalance, error,
 ) {
 	list := index.NewContractBalanceList(contractID)
-	var versions []entryVersion
+	var held []heldBalance
 	for after, isFirst := uint64(0), true; isFirst || after != 0; isFirst = false {
 		if err := reserveMemory(ctx, 0); err != nil {
 			return nil, err
 		}
-		found, next, err := h.backend.ReadMembers(ctx, list, after, asOf, maxContractBalances+1-len(versions), parallelCount)
+		versions, next, err := h.backend.ReadMembers(ctx, list, after, asOf, maxContractBalances+1, parallelCount)
 		if err != nil {
 			return nil, err
 		}
-		if versions, after = append(versions, found...), next; len(versions) > maxContractBalances {
+		selected, err := h.selectHeldBalances(ctx, versions, asOf) // Any contract can add other entries, so only these count.
+		if err != nil {
+			return nil, err
+		}
+		if held, after = append(held, selected...), next; len(held) > maxContractBalances {
 			return nil, newTooLargeError("contract %s has more than %d balances; select an asset, or read the pages of /v1/contracts/%[1]s/balances",
 				movement.NewContractAddress(contractID), maxContractBalances)
 		}
 	}
-	held, err := h.selectHeldBalances(ctx, versions, asOf)
 	slices.SortFunc(held, func(a, b heldBalance) int { return strings.Compare(string(a.asset), string(b.asset)) })
-	return held, err
+	return held, nil
 }
 
 // findHeldBalance returns the entry with a contract's balance of asset after ledger asOf.

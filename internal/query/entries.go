@@ -35,29 +35,27 @@ func newEntryCountError() error {
 	return newTooLargeError("the accounts have had more than %d trust lines; request fewer accounts at once", maxEntriesPerRequest)
 }
 
-// readFinalEntry returns a copy of the entry with ledgerKey after a ledger, if that changed it. It is nil after a removal.
-func (h *Handler) readFinalEntry(ctx context.Context, sequence chain.Sequence, ledgerKey []byte) (entry []byte, isChanged bool, _ error) {
+// readHit is a reader.ReadHitsFunc for one hit, which has a LedgerKey.
+func (h *Handler) readHit(ctx context.Context, hits []reader.Hit) ([]entryVersion, error) {
 	if err := cmp.Or(ctx.Err(), reserveMemory(ctx, 0)); err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	if owner, _ := ledgerview.GetOwner(ledgerKey); ledgerview.IsBalanceKey(ledgerKey) { // Only the owner's transactions are decoded.
-		selection := reader.BalanceSelection{Ledger: sequence, Keys: []index.Key{index.NewEntryKey(ledgerKey)}, Owners: [][32]byte{owner}}
-		versions, err := h.backend.ReadBalances(ctx, []reader.BalanceSelection{selection})
-		if i := slices.IndexFunc(versions, func(version entryVersion) bool { return bytes.Equal(version.Key, ledgerKey) }); i >= 0 {
-			return versions[i].Entry, true, err
-		}
-		return nil, false, err
+	hit := hits[0]
+	if owner, _ := ledgerview.GetOwner(hit.LedgerKey); ledgerview.IsBalanceKey(hit.LedgerKey) { // Only the owner's transactions are decoded.
+		return h.backend.ReadBalances(ctx, []reader.BalanceSelection{{Ledger: hit.Ledger, Keys: []index.Key{hit.Key}, Owners: [][32]byte{owner}}})
 	}
-	ledger, err := h.backend.ReadLedger(ctx, sequence)
+	ledger, err := h.backend.ReadLedger(ctx, hit.Ledger)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	entries, err := ledgerview.GetFinalEntries(ledger.Meta, func(candidate []byte) bool { return bytes.Equal(candidate, ledgerKey) })
+	entries, err := ledgerview.GetFinalEntries(ledger.Meta, func(candidate []byte) bool { return bytes.Equal(candidate, hit.LedgerKey) })
 	if err != nil {
-		return nil, false, fmt.Errorf("ledger %d: %w", sequence, err)
+		return nil, fmt.Errorf("ledger %d: %w", hit.Ledger, err)
 	}
-	entry, isChanged = entries[string(ledgerKey)]
-	return bytes.Clone(entry), isChanged, nil
+	if entry, isChanged := entries[string(hit.LedgerKey)]; isChanged {
+		return []entryVersion{{Key: hit.LedgerKey, Entry: bytes.Clone(entry), Ledger: hit.Ledger}}, nil
+	}
+	return nil, nil
 }
 
 // findEntry returns the LedgerEntry with ledgerKey after ledger asOf, or nil if there is none.
@@ -70,13 +68,9 @@ func (h *Handler) findEntry(ctx context.Context, ledgerKey []byte, asOf chain.Se
 type entryVersion = reader.EntryVersion
 
 func (h *Handler) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (entryVersion, error) {
-	for sequence, err := range h.backend.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
-		if err != nil {
-			return entryVersion{}, err
-		}
-		if entry, isChanged, err := h.readFinalEntry(ctx, sequence, ledgerKey); isChanged || err != nil {
-			return entryVersion{Key: ledgerKey, Entry: entry, Ledger: sequence}, err
-		}
+	version, err := reader.FindNewestVersion(ctx, h.backend, ledgerKey, asOf, h.readHit)
+	if err != nil || version.Ledger != 0 {
+		return version, err
 	}
 	entry, err := h.findGenesisEntry(ledgerKey)
 	if entry == nil {
@@ -144,20 +138,36 @@ func searchInBatches(ctx context.Context, keySets []index.KeySet,
 	return newest, group.Wait()
 }
 
-// readVersions returns, in key order, the balance entries that changed in the ledgers that newest gives for their
-// index keys. It reads each ledger once. addFilter adds what confirms a hit for key to the selection of its ledger.
-func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.Sequence, parallelCount int,
-	addFilter func(selection *reader.BalanceSelection, key index.Key)) ([]entryVersion, error) {
-	sequences := slices.Compact(slices.Sorted(maps.Values(newest)))
-	selections := make([]reader.BalanceSelection, len(sequences))
-	for key, sequence := range newest {
-		ledgerIndex, _ := slices.BinarySearch(sequences, sequence)
-		selection := &selections[ledgerIndex]
-		selection.Ledger, selection.Keys = sequence, append(selection.Keys, key)
-		addFilter(selection, key)
+// selectBalanceFunc adds what confirms hit to the selection of its ledger.
+type selectBalanceFunc func(selection *reader.BalanceSelection, hit reader.Hit)
+
+// readVersions is reader.ReadNewestVersions for accounts and trust lines. It returns them in key order.
+func (h *Handler) readVersions(ctx context.Context, hits []reader.Hit, parallelCount int, addFilter selectBalanceFunc) (
+	[]entryVersion, error,
+) {
+	versions, err := reader.ReadNewestVersions(ctx, h.backend, hits, func(ctx context.Context, hits []reader.Hit) ([]entryVersion, error) {
+		return h.readBalanceHits(ctx, hits, parallelCount, addFilter)
+	})
+	slices.SortFunc(versions, func(a, b entryVersion) int { return bytes.Compare(a.Key, b.Key) })
+	return versions, err
+}
+
+// readBalanceHits reads each ledger of hits once. It sorts hits.
+func (h *Handler) readBalanceHits(ctx context.Context, hits []reader.Hit, parallelCount int, addFilter selectBalanceFunc) (
+	[]entryVersion, error,
+) {
+	slices.SortFunc(hits, func(a, b reader.Hit) int { return cmp.Compare(a.Ledger, b.Ledger) })
+	var selections []reader.BalanceSelection
+	for i, hit := range hits {
+		if i == 0 || hit.Ledger != hits[i-1].Ledger {
+			selections = append(selections, reader.BalanceSelection{Ledger: hit.Ledger})
+		}
+		selection := &selections[len(selections)-1]
+		selection.Keys = append(selection.Keys, hit.Key)
+		addFilter(selection, hit)
 	}
 	var mutex sync.Mutex
-	versions := make([]entryVersion, 0, len(newest))
+	versions := make([]entryVersion, 0, len(hits))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(limitParallelReads(ctx, parallelCount))
 	for batch := range slices.Chunk(selections, min(1+len(selections)/parallelCount, readBatchSize)) {
@@ -173,7 +183,6 @@ func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.S
 		})
 	}
 	err := group.Wait()
-	slices.SortFunc(versions, func(a, b entryVersion) int { return bytes.Compare(a.Key, b.Key) })
 	return versions, err
 }
 
@@ -227,8 +236,9 @@ func (h *Handler) readBalanceEntries(ctx context.Context, accounts [][32]byte, a
 	if len(accounts) > 1 {
 		parallelCount = maxBulkReads
 	}
-	versions, err := h.readVersions(ctx, newest, parallelCount, func(selection *reader.BalanceSelection, key index.Key) {
-		selection.Owners = append(selection.Owners, owners[key.Prefix]...)
+	hits := listBalanceHits(newest, owners)
+	versions, err := h.readVersions(ctx, hits, parallelCount, func(selection *reader.BalanceSelection, hit reader.Hit) {
+		selection.Owners = append(selection.Owners, owners[hit.Key.Prefix]...)
 	})
 	if err != nil {
 		return nil, err
@@ -241,16 +251,26 @@ func (h *Handler) readBalanceEntries(ctx context.Context, accounts [][32]byte, a
 		}
 	}
 	for _, entries := range found {
-		switch native := &entries[0]; {
-		case native.Ledger != 0:
-		case newest[index.NewEntryKey(native.Key)] != 0: // the newest hit was that of another entry with the same index key
-			*native, err = h.findVersion(ctx, native.Key, asOf)
-		default:
-			native.Entry, err = h.findGenesisEntry(native.Key)
-		}
-		if err != nil {
-			return nil, err
+		if native := &entries[0]; native.Ledger == 0 {
+			if native.Entry, err = h.findGenesisEntry(native.Key); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return found, nil
+}
+
+// listBalanceHits takes the accounts by the prefixes of their keys. Two accounts can share the key of their entries.
+func listBalanceHits(newest map[index.Key]chain.Sequence, owners map[uint64][][32]byte) []reader.Hit {
+	hits := make([]reader.Hit, 0, len(newest))
+	for key, sequence := range newest {
+		if key.IsTrustLine() {
+			hits = append(hits, reader.Hit{Key: key, Ledger: sequence})
+			continue
+		}
+		for _, owner := range owners[key.Prefix] {
+			hits = append(hits, reader.Hit{Key: key, Ledger: sequence, LedgerKey: ledgerview.EncodeBalanceKey(owner, ledgerview.NativeAsset)})
+		}
+	}
+	return hits
 }

@@ -281,8 +281,8 @@ func (h *Handler) readHolders(ctx context.Context, asset ledgerview.Asset, candi
 		return nil, err
 	}
 	encodedAsset := []byte(asset)
-	versions, err := h.readVersions(ctx, newest, maxBulkReads,
-		func(selection *reader.BalanceSelection, _ index.Key) { selection.Asset = encodedAsset })
+	versions, err := h.readVersions(ctx, listBalanceHits(newest, nil), maxBulkReads,
+		func(selection *reader.BalanceSelection, _ reader.Hit) { selection.Asset = encodedAsset })
 	lines := map[index.Holder][]holderReply{}
 	for _, version := range slices.DeleteFunc(versions, func(version entryVersion) bool { return version.Entry == nil }) {
 		owner, _ := ledgerview.GetOwner(version.Key)

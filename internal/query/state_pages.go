@@ -151,8 +151,26 @@ func (h *Handler) readMembers(ctx context.Context, list index.List, after uint64
 	return h.backend.ReadMembers(ctx, list, after, asOf, limit, limitParallelReads(ctx, maxBulkReads))
 }
 
-// hasMembers reports whether list may have a member after ledger asOf. It reads no ledger.
+// hasMembers reports whether list has a member after ledger asOf. Any number of pages may be empty.
 func (h *Handler) hasMembers(ctx context.Context, list index.List, asOf chain.Sequence) (bool, error) {
-	candidates, next, err := h.backend.SearchMembers(ctx, list, 0, asOf, 1)
-	return len(candidates) > 0 || next != 0, err
+	var after uint64
+	for limit := 1; ; limit = min(2*limit, maxFirstBatchSize) {
+		count, next, err := h.countPageMembers(ctx, list, after, asOf, limit)
+		if err != nil || count > 0 || next == 0 {
+			return count > 0, err
+		}
+		after = next
+	}
+}
+
+// countPageMembers confirms the entries of one page of list against their ledgers. An address is a member from its first event on.
+func (h *Handler) countPageMembers(ctx context.Context, list index.List, after uint64, asOf chain.Sequence, limit int) (
+	count int, next uint64, _ error,
+) {
+	if list.HasAddresses() {
+		candidates, next, err := h.backend.SearchMembers(ctx, list, after, asOf, limit)
+		return len(candidates), next, err
+	}
+	versions, next, err := h.readMembers(ctx, list, after, asOf, limit)
+	return len(versions), next, err
 }

@@ -138,6 +138,9 @@ func NewMuxedKey(account [32]byte, muxedID uint64) Key {
 	return newTaggedKey(kindMemo, 'i', account[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), muxedID))
 }
 
+// IsTrustLine reports whether k is the NewEntryKey of a trust line, which no other entry shares.
+func (k Key) IsTrustLine() bool { return k.getKind() == kindTrustLine }
+
 func (k Key) getKind() keyKind { return keyKind(k.Prefix >> kindShift) }
 
 // hasLongSuffix reports whether the keys of the kind have 128 bits of suffix.

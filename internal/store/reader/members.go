@@ -132,12 +132,12 @@ func (r listReader) readLastCreated(ctx context.Context, candidates []index.Cand
 			seenKeys[string(version.Key)], versions = true, append(versions, version)
 		}
 	}
-	if err := r.updateVersions(ctx, versions, asOf); err != nil {
+	if versions, err = r.updateVersions(ctx, versions, asOf); err != nil {
 		return nil, err
 	}
 	for i := range versions {
 		if version := &versions[i]; version.IsEvicted {
-			previous, err := r.findVersion(ctx, version.Key, version.Ledger-1)
+			previous, err := FindNewestVersion(ctx, r, version.Key, version.Ledger-1, r.readHits)
 			if err != nil {
 				return nil, err
 			}
@@ -147,53 +147,34 @@ func (r listReader) readLastCreated(ctx context.Context, candidates []index.Cand
 	return slices.DeleteFunc(versions, func(version EntryVersion) bool { return version.Entry == nil }), nil
 }
 
-// updateVersions replaces each of versions by the newest at or below asOf.
-func (r listReader) updateVersions(ctx context.Context, versions []EntryVersion, asOf chain.Sequence) error {
+// updateVersions returns, for each of versions, the newest at or below asOf.
+func (r listReader) updateVersions(ctx context.Context, versions []EntryVersion, asOf chain.Sequence) (updated []EntryVersion, _ error) {
 	keySets := make([]index.KeySet, len(versions))
 	for i, version := range versions {
 		keySets[i] = index.NewEntrySet(version.Key)
 	}
 	newest, err := r.SearchNewest(ctx, keySets, asOf)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	requests, outdated := entryRequests{}, map[string]*EntryVersion{}
-	for i := range versions {
-		if ledger := newest[keySets[i].Key]; ledger != versions[i].Ledger {
-			request := requests.getRequest(max(ledger, versions[i].Ledger))
-			request.Keys, outdated[string(versions[i].Key)] = append(request.Keys, versions[i].Key), &versions[i]
+	var hits []Hit
+	for i, version := range versions {
+		if key := keySets[i].Key; newest[key] > version.Ledger {
+			hits = append(hits, Hit{Key: key, Ledger: newest[key], LedgerKey: version.Key})
+		} else {
+			updated = append(updated, version)
 		}
 	}
-	changed, err := r.readEntries(ctx, requests)
-	if err != nil {
-		return err
-	}
-	for _, version := range changed {
-		if target := outdated[string(version.Key)]; target != nil {
-			*target = version
-			delete(outdated, string(version.Key))
-		}
-	}
-	for _, version := range outdated { // The newest hit was that of another entry with the same index key.
-		if *version, err = r.findVersion(ctx, version.Key, asOf); err != nil {
-			return err
-		}
-	}
-	return nil
+	changed, err := ReadNewestVersions(ctx, r, hits, r.readHits)
+	return append(updated, changed...), err
 }
 
-// findVersion confirms each candidate, so it does not depend on unique index keys. Ledger is 0 if no ledger changed the entry.
-func (r listReader) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (EntryVersion, error) {
-	for sequence, err := range r.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
-		var versions []EntryVersion
-		if err == nil {
-			versions, err = r.readEntries(ctx, entryRequests{sequence: {Ledger: sequence, Keys: [][]byte{ledgerKey}}})
-		}
-		if err != nil {
-			return EntryVersion{}, err
-		} else if len(versions) > 0 {
-			return versions[0], nil
-		}
+// readHits is a ReadHitsFunc.
+func (r listReader) readHits(ctx context.Context, hits []Hit) ([]EntryVersion, error) {
+	requests := entryRequests{}
+	for _, hit := range hits {
+		request := requests.getRequest(hit.Ledger)
+		request.Keys = append(request.Keys, hit.LedgerKey)
 	}
-	return EntryVersion{Key: ledgerKey}, nil
+	return r.readEntries(ctx, requests)
 }
