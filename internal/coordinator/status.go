@@ -102,7 +102,9 @@ func (l *leader) getWatermark(ctx context.Context, _ *protocol.Empty) (*protocol
 }
 
 func (l *leader) buildWatermarkReply(now time.Time) *protocol.WatermarkReply {
-	reply := &protocol.WatermarkReply{Watermark: l.reported, State: l.condition.State, Target: l.getTarget(), Following: l.network != nil}
+	reply := &protocol.WatermarkReply{
+		Epoch: l.term.Epoch, Watermark: l.reported, State: l.condition.State, Target: l.getTarget(), Following: l.network != nil,
+	}
 	if reply.Following {
 		reply.NotCurrent = l.tip.DescribeDoubt(now)
 		if reply.NotCurrent == "" && reply.State != protocol.StateSynced {

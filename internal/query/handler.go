@@ -59,6 +59,7 @@ type Backend interface {
 	GetTimeline(ctx context.Context) (*protocol.Timeline, error)
 	WriteAuditReport(ctx context.Context, output io.Writer) error
 	GetWatermark(ctx context.Context) (protocol.WatermarkReply, error)
+	FindHistoryEnd(ctx context.Context) (reader.HistoryEnd, error)
 	GetCondition(ctx context.Context) (protocol.WatermarkReply, error)
 	GetReportedLedger() chain.Sequence
 	GetLargestLedgerBytes() int64

@@ -123,6 +123,9 @@ func TestReadiness(t *testing.T) {
 	}{
 		{protocol.WatermarkReply{State: protocol.StateSynced, Following: true, Target: 12}, 200},
 		{protocol.WatermarkReply{State: protocol.StateSynced, Following: true, Target: 13}, 503},
+		{protocol.WatermarkReply{State: protocol.StateSynced, Following: true, NotCurrent: "no tip"}, 503},
+		{protocol.WatermarkReply{State: protocol.StateSyncing, Target: 1}, 503},
+		{protocol.WatermarkReply{State: protocol.StateHalted, Target: 1}, 503},
 		{protocol.WatermarkReply{State: protocol.StateRepairing}, 503},
 		{protocol.WatermarkReply{State: protocol.StateRepairing, NotCurrent: "gap", HasOnlyGap: true, Following: true, Target: 17_280}, 200},
 		{protocol.WatermarkReply{State: protocol.StateRepairing, NotCurrent: "gap", HasOnlyGap: true, Target: 17_281}, 503},

@@ -204,9 +204,9 @@ func (h *Handler) checkDescendingCursor(ctx context.Context, page *horizon.PageR
 	if !page.IsDescending || page.Ledger != nil || page.IDs.Last == horizon.MaxID || sequence <= h.backend.GetReportedLedger() {
 		return nil
 	}
-	end, err := h.backend.GetWatermark(ctx)
+	end, err := h.backend.FindHistoryEnd(ctx)
 	watermark := end.Watermark.Ledger
-	if err == nil && end.Following && sequence > watermark && sequence-watermark <= maxReadyLagLedgers {
+	if err == nil && end.IsFollowing && sequence > watermark && sequence-watermark <= maxReadyLagLedgers {
 		return horizon.NewStaleProblem(fmt.Sprintf("the watermark is %d, and the cursor is in ledger %d", watermark, sequence))
 	}
 	return err

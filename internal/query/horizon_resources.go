@@ -118,18 +118,18 @@ func (h *Handler) serveHorizonRoot(ctx context.Context, writer *replyWriter, req
 	if err != nil {
 		return err
 	}
-	reply, err := h.backend.GetWatermark(ctx)
+	end, err := h.backend.FindHistoryEnd(ctx)
 	if err != nil {
 		return err
 	}
-	root, latest := horizon.NewRoot(horizon.GetBaseURL(request)), reply.Watermark.Ledger
+	root, latest := horizon.NewRoot(horizon.GetBaseURL(request)), end.Watermark.Ledger
 	root.HorizonVersion = "ledgersync " + buildinfo.GetInfo().Version
 	root.NetworkPassphrase = identity.Passphrase
 	root.IngestSequence = uint32(latest)
 	root.HorizonSequence = int32(latest)
-	root.HorizonLatestClosedAt = time.Unix(reply.Watermark.CloseTime, 0).UTC()
+	root.HorizonLatestClosedAt = time.Unix(end.Watermark.CloseTime, 0).UTC()
 	root.HistoryElderSequence = int32(horizon.FirstLedger)
-	root.CoreSequence = int32(max(latest, reply.Target))
+	root.CoreSequence = int32(max(latest, end.Target))
 	if latest > 0 {
 		header, err := h.readHeader(ctx, latest)
 		if err != nil {
@@ -142,13 +142,14 @@ func (h *Handler) serveHorizonRoot(ctx context.Context, writer *replyWriter, req
 
 // serveHorizonHealth gives the quorum as Horizon's database, and the coordinator as its stellar-core.
 func (h *Handler) serveHorizonHealth(ctx context.Context, writer *replyWriter, _ *http.Request) error {
-	reply, err := h.backend.GetWatermark(ctx)
+	end, err := h.backend.FindHistoryEnd(ctx)
 	health := struct {
 		HasQuorum      bool `json:"database_connected"`
 		HasCoordinator bool `json:"core_up"`
 		IsCurrent      bool `json:"core_synced"`
-	}{err == nil, reply.State != "", err == nil && describeHistoryLag(reply) == ""}
+	}{err == nil, end.HasLeader, err == nil && end.Doubt == ""}
 	if !health.IsCurrent {
+		writer.Header().Set("Retry-After", "1")
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
 	return json.NewEncoder(writer).Encode(health)

@@ -11,10 +11,10 @@ import (
 
 	"ledgersync/internal/query/horizon"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/store/reader"
 )
 
-// This file routes Horizon's API, and decides when the node may say that something does not exist. See docs/horizon.md.
+// This file routes Horizon's API. See docs/horizon.md.
 
 const horizonContentType = "application/hal+json; charset=utf-8"
 
@@ -166,30 +166,14 @@ func writeRefusal(writer http.ResponseWriter, request *http.Request, err error) 
 	}
 }
 
-// describeHistoryLag returns why history may continue above the watermark, or "".
-// A gap below the watermark is no such reason, since each search or read that needs its ledgers fails.
-func describeHistoryLag(reply protocol.WatermarkReply) string {
-	if reply.HasOnlyGap && (reply.Following || reply.Watermark.Ledger >= reply.Target) {
-		reply.State = protocol.StateSynced
-		reply.NotCurrent = ""
-	}
-	if reply.Watermark.Ledger == 0 {
-		return "no ledger is synced yet"
-	}
-	return describeLag(&reply)
-}
-
 // confirmEndOfHistory returns the linearizable watermark, or an error unless history ends there.
 // Each 404, short page and "latest" of this API depends on it.
-func (h *Handler) confirmEndOfHistory(ctx context.Context) (protocol.WatermarkReply, error) {
-	reply, err := h.backend.GetWatermark(ctx)
-	if err != nil {
-		return reply, err
+func (h *Handler) confirmEndOfHistory(ctx context.Context) (reader.HistoryEnd, error) {
+	end, err := h.backend.FindHistoryEnd(ctx)
+	if end.Doubt != "" {
+		return end, horizon.NewStaleProblem(end.Doubt)
 	}
-	if lag := describeHistoryLag(reply); lag != "" {
-		return reply, horizon.NewStaleProblem(lag)
-	}
-	return reply, nil
+	return end, err
 }
 
 // requireHorizonLedger returns nil if the node has the ledger, and a 404 if the network has not closed it.
@@ -206,8 +190,6 @@ func (h *Handler) requireHorizonLedger(ctx context.Context, sequence chain.Seque
 		return nil
 	case err != nil:
 		return err
-	case sequence <= end.Target:
-		return horizon.NewStaleProblem(fmt.Sprintf("the watermark is %d, and the network has closed ledger %d", end.Watermark.Ledger, end.Target))
 	default:
 		return horizon.ErrNotFound
 	}

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/clients/horizonclient"
@@ -233,17 +234,21 @@ func TestHorizonSaysAbsentOnlyAtTheEndOfHistory(t *testing.T) {
 				expectedStatuses[path] = http.StatusServiceUnavailable
 			}
 		}
+		var requests sync.WaitGroup // Each may wait for a closed ledger.
 		for path, expected := range expectedStatuses {
-			if response := node.sendRequest(http.MethodGet, "/horizon"+path, ""); response.statusCode != expected {
-				t.Errorf("%s: %s: expected status %d, actual %d: %.300s", test.name, path, expected, response.statusCode, response.body)
-			}
+			requests.Go(func() {
+				if response := node.sendRequest(http.MethodGet, "/horizon"+path, ""); response.statusCode != expected {
+					t.Errorf("%s: %s: expected status %d, actual %d: %.300s", test.name, path, expected, response.statusCode, response.body)
+				}
+			})
 		}
+		requests.Wait()
 	}
 	node.requireStatus("/horizon/payments?cursor="+payments[len(payments)-1].id, http.StatusServiceUnavailable, "Accept", "text/event-stream")
 	synced.Following, synced.Target = true, testWatermark+1
 	node.leaderReply.Store(&synced)
 	node.requireStatus("/horizon/ledgers/201", http.StatusServiceUnavailable)
-	node.requireStatus("/horizon/ledgers/202", http.StatusNotFound)
+	node.requireStatus("/horizon/transactions/"+strings.Repeat("0", 64), http.StatusServiceUnavailable)
 }
 
 // A client that pages backward may get its cursor from a node that is ahead, and the next page from a clone.

@@ -12,6 +12,7 @@ import (
 
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/store/reader"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -29,6 +30,10 @@ func (blockedAuditBackend) GetStatus(context.Context) (*protocol.Status, error) 
 
 func (blockedAuditBackend) GetWatermark(context.Context) (protocol.WatermarkReply, error) {
 	return protocol.WatermarkReply{State: protocol.StateSynced, Watermark: chain.Watermark{Ledger: 63}}, nil
+}
+
+func (blockedAuditBackend) FindHistoryEnd(context.Context) (reader.HistoryEnd, error) {
+	return reader.HistoryEnd{Watermark: chain.Watermark{Ledger: 63}}, nil
 }
 
 func (b blockedAuditBackend) GetCondition(ctx context.Context) (protocol.WatermarkReply, error) {

@@ -175,7 +175,7 @@ func (n *testNode) changeLeaderReply(change func(*protocol.WatermarkReply)) {
 	n.leaderReply.Store(&reply)
 }
 
-func TestWatermarkWarnsExactlyIfTheNodeIsNotReady(t *testing.T) {
+func TestWatermarkWarnsExactlyIfTheNodeIsNotHealthy(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, nodeOptions{})
 	watermark := node.leaderReply.Load().Watermark
@@ -184,8 +184,8 @@ func TestWatermarkWarnsExactlyIfTheNodeIsNotReady(t *testing.T) {
 		expected string
 	}{
 		{protocol.WatermarkReply{State: protocol.StateSynced, Target: 200}, ""},
-		{protocol.WatermarkReply{State: protocol.StateSynced, Target: 212, Following: true}, ""},
-		{protocol.WatermarkReply{State: protocol.StateSynced, Target: 213, Following: true}, "The node is 13 ledgers behind."},
+		{protocol.WatermarkReply{State: protocol.StateSynced, Target: 200, Following: true}, ""},
+		{protocol.WatermarkReply{State: protocol.StateSynced, Target: 202, Following: true}, "The node is 2 ledgers behind."},
 		{protocol.WatermarkReply{State: protocol.StateSyncing, Target: 900}, "The node is 700 ledgers behind."},
 		{protocol.WatermarkReply{State: protocol.StateHalted, Target: 900}, "The node is halted."},
 		{protocol.WatermarkReply{State: protocol.StateSynced, Target: 200, Following: true, NotCurrent: "no tip"},
@@ -200,7 +200,9 @@ func TestWatermarkWarnsExactlyIfTheNodeIsNotReady(t *testing.T) {
 		node.getJSON("/v1/watermark", &actual)
 		requireEqual(t, test.expected, actual.Warning)
 		requireEqual(t, time.Unix(watermark.CloseTime, 0).UTC().Format(time.RFC3339), actual.ClosedAt)
-		requireEqual(t, test.expected == "", node.sendRequest(http.MethodGet, "/readyz", "").statusCode == http.StatusOK)
+		requireEqual(t, test.expected == "", node.sendRequest(http.MethodGet, "/horizon/health", "").statusCode == http.StatusOK)
+		health := node.sendRequest(http.MethodPost, "/rpc", `{"jsonrpc":"2.0","id":1,"method":"getHealth"}`)
+		requireEqual(t, test.expected == "", strings.Contains(string(health.body), `"healthy"`))
 	}
 }
 

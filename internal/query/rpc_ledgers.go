@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"strconv"
@@ -34,16 +35,16 @@ type rpcLedger struct {
 	Meta   []byte `json:"metadataXdr,omitempty"`
 }
 
-// getRPCHealth succeeds once a ledger is synced, unless the node follows a network and may be behind it.
+// getRPCHealth succeeds if history ends at the watermark, and has no gap.
 func (h *Handler) getRPCHealth(ctx context.Context, _ *rpc.GetHealthRequest) (any, error) {
-	reply, err := h.backend.GetWatermark(ctx)
-	watermark := reply.Watermark
-	switch {
+	end, err := h.backend.FindHistoryEnd(ctx)
+	watermark := end.Watermark
+	switch cause := cmp.Or(end.Gap, end.Doubt); {
 	case err != nil:
 	case watermark.Ledger == 0:
 		err = newNotSyncedError("no ledger is synced yet")
-	case reply.NotCurrent != "":
-		err = newUnavailableError("%s", reply.NotCurrent)
+	case cause != "":
+		err = newUnavailableError("%s", cause)
 	}
 	return rpc.GetHealthResponse{
 		Status: "healthy", LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime,

@@ -70,6 +70,12 @@ func (b *advancingBackend) GetWatermark(ctx context.Context) (protocol.Watermark
 	return reply, err
 }
 
+func (b *advancingBackend) FindHistoryEnd(ctx context.Context) (reader.HistoryEnd, error) {
+	end, err := b.Backend.FindHistoryEnd(ctx)
+	end.Watermark.Ledger -= chain.Sequence(b.lag.Load())
+	return end, err
+}
+
 func TestSlowClientGetsTheSameReplyAndHoldsNoGrant(t *testing.T) {
 	t.Parallel()
 	backend := &advancingBackend{}

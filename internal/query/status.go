@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -39,30 +40,22 @@ func replaceNilSlice[Element any](list *[]Element) {
 	}
 }
 
-// describeLag returns why the network may have ledgers well above the watermark, or "" if the node is current.
-func describeLag(reply *protocol.WatermarkReply) string {
-	switch watermark := reply.Watermark.Ledger; {
-	case reply.NotCurrent != "":
-		return reply.NotCurrent
-	case reply.State == "":
-		return "no coordinator has reported its state"
-	case reply.State != protocol.StateSynced:
-		return fmt.Sprintf("state is %s, expected %s", reply.State, protocol.StateSynced)
-	case reply.Following && reply.Target > watermark+maxReadyLagLedgers:
-		return fmt.Sprintf("watermark %d is %d ledgers behind the tip, the limit is %d", watermark, reply.Target-watermark, maxReadyLagLedgers)
-	}
-	return ""
-}
-
+// getReadiness selects stores for a load balancer, so it tolerates a lag and does not wait. No reply depends on it.
 func (h *Handler) getReadiness(ctx context.Context, _ *http.Request) (any, error) {
 	reply, err := h.backend.GetCondition(ctx)
 	if err != nil {
 		// The probe needs no token, and the cause may name internal addresses.
 		return nil, newUnavailableError("no coordinator quorum confirmed the watermark")
 	}
-	isServingAroundGap := reply.HasOnlyGap && reply.Target <= reply.Watermark.Ledger+maxRepairLagLedgers
-	if lag := describeLag(&reply); lag != "" && !isServingAroundGap {
-		return nil, newUnavailableError("%s", lag)
+	switch lag := max(reply.Target, reply.Watermark.Ledger) - reply.Watermark.Ledger; {
+	case reply.HasOnlyGap && lag <= maxRepairLagLedgers:
+	case reply.NotCurrent != "":
+		return nil, newUnavailableError("%s", reply.NotCurrent)
+	case reply.State != protocol.StateSynced:
+		return nil, newUnavailableError("state is %s, expected %s", reply.State, protocol.StateSynced)
+	case reply.Following && lag > maxReadyLagLedgers:
+		return nil, newUnavailableError("watermark %d is %d ledgers behind the tip, the limit is %d",
+			reply.Watermark.Ledger, lag, maxReadyLagLedgers)
 	}
 	return probeReply{"ready"}, nil
 }
@@ -72,25 +65,25 @@ type watermarkReply struct {
 	Ledger    chain.Sequence `json:"ledger"`
 	ClosedAt  *string        `json:"closed_at"` // nil below firstClosedLedger
 	Following bool           `json:"following"`
-	// Warning has the conditions of /readyz, and also names a gap.
+	// Warning is nil if history ends at Ledger, and has no gap.
 	Warning *string `json:"warning"`
 }
 
 func (h *Handler) getWatermark(ctx context.Context, _ *http.Request) (any, error) {
-	current, err := h.backend.GetWatermark(ctx)
+	end, err := h.backend.FindHistoryEnd(ctx)
 	if err != nil {
 		return nil, err
 	}
-	reply := &watermarkReply{Ledger: current.Watermark.Ledger, Following: current.Following}
+	reply := &watermarkReply{Ledger: end.Watermark.Ledger, Following: end.IsFollowing}
 	if reply.Ledger >= firstClosedLedger {
-		reply.ClosedAt = new(formatTime(current.Watermark.CloseTime))
+		reply.ClosedAt = new(formatTime(end.Watermark.CloseTime))
 	}
-	switch lag := describeLag(&current); {
+	switch lag := cmp.Or(end.Gap, end.Doubt); {
 	case lag == "":
-	case current.State == protocol.StateHalted:
+	case end.IsHalted:
 		reply.Warning = new("The node is halted.")
-	case current.Target > reply.Ledger+1:
-		reply.Warning = new(fmt.Sprintf("The node is %d ledgers behind.", current.Target-reply.Ledger))
+	case end.Target > reply.Ledger+1:
+		reply.Warning = new(fmt.Sprintf("The node is %d ledgers behind.", end.Target-reply.Ledger))
 	default:
 		reply.Warning = new("The node may be behind: " + lag + ".")
 	}

@@ -99,6 +99,8 @@ type testCluster struct {
 	beforeWatermarkReply atomic.Pointer[func()]
 	watermarkCallCount   atomic.Int64
 	withholdsMarks       atomic.Bool
+	// condition, if not nil, is the reply to a GetWatermark call.
+	condition atomic.Pointer[protocol.WatermarkReply]
 	// hasNoQuorum stops the consensus and the coordinator.
 	hasNoQuorum      atomic.Bool
 	cutsOffNewStores atomic.Bool
@@ -198,6 +200,7 @@ func startCluster(t testing.TB, startHost func(name string) host) *testCluster {
 	transport.HandleCall(mux, protocol.GetWatermarkProcedure, func(ctx context.Context, _ *protocol.Empty) (*protocol.WatermarkReply, error) {
 		c.watermarkCallCount.Add(1)
 		reply := &protocol.WatermarkReply{Watermark: chain.Watermark{Ledger: chain.Sequence(c.watermark.Load())}}
+		reply = cmp.Or(c.condition.Load(), reply)
 		if hook := c.beforeWatermarkReply.Swap(nil); hook != nil {
 			(*hook)()
 		}

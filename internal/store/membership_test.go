@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +15,6 @@ import (
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store"
-	"ledgersync/internal/store/reader"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
@@ -130,32 +128,6 @@ func testStoreObeysNoSupersededLeader(t *testing.T) {
 	s.waitForRecord()
 	s.send(newDeleteCommand(t, source, ledgers))
 	s.waitForSegments()
-}
-
-func TestConditionOutlastsItsLeaderOnlyForAFailover(t *testing.T) {
-	runInBubble(t, testConditionOutlastsItsLeaderOnlyForAFailover)
-}
-
-func testConditionOutlastsItsLeaderOnlyForAFailover(t *testing.T) {
-	s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
-	s.cluster.commit(func(record *protocol.Record) { record.Settings.NetworkURLs = []string{"https://rpc.example"} })
-	s.applyState(protocol.StoreState{Condition: &protocol.WatermarkReply{State: protocol.StateSynced, Following: true, Target: 63}})
-	requireCurrent := func(expected bool) {
-		t.Helper()
-		reply, err := s.reader.GetWatermark(t.Context())
-		if err != nil || reply.Watermark.Ledger != 63 || (reply.NotCurrent == "") != expected {
-			t.Fatalf("expected watermark 63 and a current node to be %v, actual %+v, error %v", expected, reply, err)
-		}
-	}
-	time.Sleep(time.Minute)
-	requireCurrent(true)
-	s.cluster.local.setPaused(true)
-	time.Sleep(3 * time.Second)
-	requireCurrent(true)
-	time.Sleep(3 * time.Second)
-	requireCurrent(false)
-	_, err := s.reader.GetCondition(t.Context())
-	requireError(t, err, reader.ErrUnavailable)
 }
 
 // damageFile changes one byte of a file, or with a negative offset deletes it.

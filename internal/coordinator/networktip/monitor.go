@@ -104,6 +104,7 @@ func (m *Monitor) poll(parent context.Context, view *View, checksHealth bool) {
 		view.Checkpoint = chain.Anchor{}
 		view.AnswerTime = time.Time{}
 	}
+	startTime := time.Now()
 	latest, checkpoint, err := m.Client.FetchTip(ctx, view.Checkpoint.Ledger)
 	if err != nil && view.Err == nil && parent.Err() == nil {
 		view.errorTime = time.Now()
@@ -114,6 +115,7 @@ func (m *Monitor) poll(parent context.Context, view *View, checksHealth bool) {
 		return
 	}
 	view.AnswerTime = time.Now()
+	view.answerLatency = getElapsed(startTime, view.AnswerTime)
 	if latest.Ledger > view.Latest.Ledger && view.Latest.Ledger > 0 {
 		view.AdvanceTime = view.AnswerTime
 	}

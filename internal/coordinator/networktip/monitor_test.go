@@ -86,3 +86,9 @@ func TestFailingEndpointKeepsItsLastAnswer(t *testing.T) {
 		t.Errorf("answeredLedger: expected 639, actual %d and error %v", view.AnsweredLedger, view.Err)
 	}
 }
+
+func TestTipIsAsOldAsTheStartOfItsPoll(t *testing.T) {
+	now := time.Now()
+	view := View{AnswerTime: now, answerLatency: evidenceLifetime + time.Second} // The process was paused during the poll.
+	require.Contains(t, view.DescribeDoubt(now), "has not answered")
+}

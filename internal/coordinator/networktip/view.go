@@ -18,6 +18,8 @@ type View struct {
 	AnsweredLedger chain.Sequence
 	// AnswerTime is that of the last answer, and AdvanceTime that of the last which raised an earlier latest.
 	AnswerTime, AdvanceTime time.Time
+	// answerLatency is the duration of the poll that ended at AnswerTime. The answer may be from its start.
+	answerLatency time.Duration
 	// Err is that of the last poll, which has recurred since errorTime.
 	Err       error
 	errorTime time.Time
@@ -41,7 +43,7 @@ func (v *View) DescribeDoubt(now time.Time) string {
 	switch {
 	case v.AnswerTime.IsZero():
 		return "the network has not answered yet"
-	case now.Sub(v.AnswerTime) > evidenceLifetime:
+	case getElapsed(v.AnswerTime, now)+v.answerLatency > evidenceLifetime:
 		return fmt.Sprintf("the network has not answered for over %v", evidenceLifetime)
 	case v.Unhealthy != nil:
 		return "the network endpoint reports that it is not current"
@@ -49,6 +51,11 @@ func (v *View) DescribeDoubt(now time.Time) string {
 		return fmt.Sprintf("the network endpoint has had no new ledger for over %v", frozenTipDelay)
 	}
 	return ""
+}
+
+// getElapsed returns the time from start to end. It also asks the wall clock, since the monotonic one stops while a machine is suspended.
+func getElapsed(start, end time.Time) time.Duration {
+	return max(end.Sub(start), end.Round(0).Sub(start.Round(0)))
 }
 
 // ListProblems returns the failure or the doubt of the last poll, if there is one.

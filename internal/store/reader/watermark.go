@@ -19,7 +19,7 @@ type Group interface {
 	GetLinkDelay() time.Duration
 }
 
-// leaderCondition is what the leading coordinator has last said about the node.
+// leaderCondition is what the leading coordinator has last said about the node. Its age is unknown.
 type leaderCondition struct {
 	protocol.WatermarkReply
 	// endTime is when its session ended, or zero while that lasts.
@@ -107,9 +107,18 @@ func (r *Reader) updatePeers() {
 	r.SetStores(stores)
 }
 
-// GetWatermark returns the watermark. It is linearizable, and needs no coordinator.
-// The other fields of the reply are the latest that a leader has sent to this store.
+// GetWatermark sets only the watermark of the reply. It is linearizable, and needs no coordinator.
+// FindHistoryEnd says whether history ends there.
 func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, error) {
+	record, err := r.readRecord(ctx)
+	if err != nil {
+		return protocol.WatermarkReply{}, err
+	}
+	return protocol.WatermarkReply{Watermark: record.Watermark}, nil
+}
+
+// readRecord returns the committed record, linearizably.
+func (r *Reader) readRecord(ctx context.Context) (*protocol.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout+r.options.Group.GetLinkDelay())
 	defer cancel()
 	resume, startTime := admission.Suspend(ctx), time.Now()
@@ -117,12 +126,10 @@ func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, err
 	r.options.ObserveWait(WaitQuorum, time.Since(startTime))
 	resume()
 	if err != nil {
-		return protocol.WatermarkReply{}, fmt.Errorf("%w: no quorum confirmed the watermark: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: no quorum confirmed the watermark: %w", ErrUnavailable, err)
 	}
 	r.acceptWatermark(record.Watermark.Ledger)
-	reply := r.getCondition(record)
-	reply.Watermark = record.Watermark
-	return reply, nil
+	return record, nil
 }
 
 // isSyncing reports whether the leader has last said that the node lacks history.
@@ -145,22 +152,6 @@ func (r *Reader) prefetchWatermark(ctx context.Context) func(context.Context) (p
 		<-isDone
 		return reply, err
 	}
-}
-
-// getCondition lets the leader's statement outlast its session by the time of a failover.
-func (r *Reader) getCondition(record *protocol.Record) (reply protocol.WatermarkReply) {
-	if condition := r.condition.Load(); condition != nil {
-		reply = condition.WatermarkReply
-		if condition.endTime.IsZero() || time.Since(condition.endTime) < leaderTimeout {
-			return reply
-		}
-	}
-	reply.Following = len(record.Settings.NetworkURLs) > 0
-	if reply.Following {
-		reply.NotCurrent = "this store reaches no leading coordinator, so the node may be behind the network"
-		reply.HasOnlyGap = false
-	}
-	return reply
 }
 
 // GetCondition asks the leader for the watermark and the condition of the node. It is linearizable.

@@ -145,6 +145,7 @@ type StoreInfo struct {
 
 // WatermarkReply is the reported watermark and the condition of the node.
 type WatermarkReply struct {
+	Epoch     uint64 // of the leader
 	Watermark chain.Watermark
 	State     NodeState
 	Target    chain.Sequence
