@@ -39,7 +39,7 @@ type feedState struct {
 	latest chain.Sequence
 	// recent is consecutive ledgers that end with latest. It may be empty.
 	recent []*feedLedger
-	// err is set while no quorum confirms latest.
+	// err is that of checkLedgersCanArrive.
 	err error
 	// replaced is closed when a newer state exists.
 	replaced chan struct{}
@@ -96,7 +96,7 @@ func (h *Handler) runFeed(ctx context.Context, current *atomic.Pointer[feedState
 		case next.latest > previous.latest:
 			next.recent = h.extendFeed(ctx, previous, next.latest)
 		case time.Since(confirmedAt) >= feedQuorumInterval:
-			_, next.err = h.backend.GetWatermark(ctx)
+			next.err = h.checkLedgersCanArrive(ctx)
 		default:
 			continue
 		}
@@ -107,6 +107,15 @@ func (h *Handler) runFeed(ctx context.Context, current *atomic.Pointer[feedState
 			close(previous.replaced)
 		}
 	}
+}
+
+// checkLedgersCanArrive fails if the store has no quorum, or the node is halted. Silence would then hide the later records.
+func (h *Handler) checkLedgersCanArrive(ctx context.Context) error {
+	end, err := h.backend.FindHistoryEnd(ctx)
+	if end.IsHalted {
+		return horizon.NewStaleProblem(end.Doubt)
+	}
+	return err
 }
 
 // extendFeed returns the newest ledgers up to latest that fit in a quarter of the query memory, and at least one unless a read fails.

@@ -218,11 +218,9 @@ func (h *Handler) resolveFilters(ctx context.Context, page *horizon.PageRequest)
 		return err
 	}
 	if page.IsCursorNow {
-		end, err := h.confirmEndOfHistory(ctx)
-		if err != nil {
+		if err := h.resolveNow(ctx, page); err != nil {
 			return err
 		}
-		page.ResolveNow(end.Watermark.Ledger)
 	}
 	if page.Ledger != nil {
 		return h.requireHorizonLedger(ctx, *page.Ledger)
@@ -233,6 +231,22 @@ func (h *Handler) resolveFilters(ctx context.Context, page *horizon.PageRequest)
 	found, err := h.findHorizonTransaction(ctx, *page.Transaction)
 	if err == nil {
 		page.IDs = page.IDs.Intersect(horizon.NewTransactionRange(found.Ledger, found.Index))
+	}
+	return err
+}
+
+// resolveNow replaces the cursor "now". An ascending page starts at the watermark of the request's start, and
+// so has the ledgers that confirmEndOfHistory waits for. The JavaScript SDK sends "now" again after 15 s without a record.
+func (h *Handler) resolveNow(ctx context.Context, page *horizon.PageRequest) error {
+	start, err := h.backend.GetWatermark(ctx)
+	if err != nil {
+		return err
+	}
+	end, err := h.confirmEndOfHistory(ctx)
+	if page.IsDescending {
+		page.ResolveNow(end.Watermark.Ledger)
+	} else {
+		page.ResolveNow(start.Watermark.Ledger)
 	}
 	return err
 }

@@ -65,6 +65,7 @@ func (h *Handler) addHorizonRoutes() {
 	dataRoute := h.newStateRoute(h.describeHorizonData)
 	dataRoute.serveRaw = h.serveRawData
 	h.handleHorizon("/accounts/{account_id}/data/{key}", dataRoute)
+	h.handleSlashDataKey(dataRoute)
 	for _, path := range unservedHorizonRoutes {
 		h.mux.HandleFunc("GET "+horizon.PathPrefix+path, serveUnservedHorizonRoute)
 		h.mux.HandleFunc("GET "+horizon.PathPrefix+path+"/", serveUnservedHorizonRoute)
@@ -94,6 +95,21 @@ func (h *Handler) handleHorizon(path string, route horizonRoute) {
 	}
 	h.mux.HandleFunc("GET "+horizon.PathPrefix+path, serve)
 	h.mux.HandleFunc("GET "+horizon.PathPrefix+path+"/{$}", serve)
+}
+
+// handleSlashDataKey adds the data entry named "/". ServeMux takes that segment for a final slash, which {key} does not match.
+func (h *Handler) handleSlashDataKey(route horizonRoute) {
+	const pattern = "GET " + horizon.PathPrefix + "/accounts/{account_id}/data/{key...}"
+	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		if key := request.PathValue("key"); key != "/" && key != "//" {
+			writeProblem(writer, horizon.ErrNotFound)
+			return
+		}
+		request.SetPathValue("key", "/")
+		if err := h.serveHorizon(writer, request, &route); err != nil {
+			writeProblem(writer, err)
+		}
+	})
 }
 
 // serveHorizon has written nothing if it returns an error.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -21,16 +20,12 @@ const (
 	streamTimeout = 55 * time.Second
 	// stateEventLimit is the number of events after which the stream of an account or a data entry ends.
 	stateEventLimit = 10
-
-	openEvent      = "retry: 1000\nevent: open\ndata: \"hello\"\n\n"
-	closeEvent     = "retry: 10\nevent: close\ndata: \"byebye\"\n\n"
-	keepAliveEvent = ": waiting\n\n"
 )
 
 // eventSource gives the events of one stream.
 type eventSource interface {
-	// open appends the first events, or returns the error with which the request is refused.
-	open(events []byte, state *feedState) ([]byte, error)
+	// open returns the first events, or the error with which the request is refused.
+	open(state *feedState) ([]byte, error)
 	// hasEvents reports whether appendEvents has anything to do in state.
 	hasEvents(state *feedState) bool
 	// appendEvents appends the next events, until it has about pageBytes. Those that it has appended are valid even if it fails.
@@ -39,6 +34,8 @@ type eventSource interface {
 	isComplete() bool
 	// isResumable reports whether the client would miss nothing if it connected again.
 	isResumable() bool
+	// encodeClose returns the last event, if there is one.
+	encodeClose() []byte
 }
 
 // runAdmitted calls compute within the request timeout and the query memory, and again if it needs more memory.
@@ -67,7 +64,7 @@ func (h *Handler) serveEvents(output http.ResponseWriter, request *http.Request,
 	defer end()
 	feed := h.subscribe()
 	defer h.unsubscribe()
-	events, err := source.open([]byte(openEvent), feed.Load())
+	events, err := source.open(feed.Load())
 	if err != nil {
 		return err
 	}
@@ -82,7 +79,7 @@ func (h *Handler) serveEvents(output http.ResponseWriter, request *http.Request,
 	for isOpen && !source.isComplete() {
 		isOpen = stream.advance(request.Context())
 	}
-	stream.send([]byte(closeEvent))
+	stream.send(source.encodeClose())
 	return nil
 }
 
@@ -117,7 +114,7 @@ func (s *eventStream) advance(ctx context.Context) bool {
 	case <-replaced:
 	case <-retry:
 	case <-s.deadline.C:
-		return !s.source.isResumable() && s.send([]byte(keepAliveEvent))
+		return !s.source.isResumable() && s.send([]byte(horizon.KeepAliveEvent))
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
@@ -127,17 +124,17 @@ func (s *eventStream) advance(ctx context.Context) bool {
 type recordSource struct {
 	handler *Handler
 	request *http.Request
-	base    horizon.BaseURL
+	encoder horizon.EventEncoder
 	page    *horizon.PageRequest
 	scan    recordScan
 }
 
 func (h *Handler) newRecordSource(request *http.Request, collection horizon.Collection) (eventSource, error) {
 	page, err := horizon.ParsePageRequest(request, collection)
-	return &recordSource{handler: h, request: request, base: horizon.GetBaseURL(request), page: page}, err
+	return &recordSource{handler: h, request: request, encoder: horizon.NewEventEncoder(request), page: page}, err
 }
 
-func (s *recordSource) open(events []byte, state *feedState) ([]byte, error) {
+func (s *recordSource) open(state *feedState) ([]byte, error) {
 	h := s.handler
 	// The newest record of a descending stream is that of "now".
 	s.page.IsCursorNow = s.page.IsCursorNow || (s.page.IsDescending && s.page.IDs.Last.GetLedger() > h.backend.GetReportedLedger())
@@ -151,17 +148,21 @@ func (s *recordSource) open(events []byte, state *feedState) ([]byte, error) {
 		return nil, err
 	}
 	s.scan = recordScan{s.page.Selection, s.page.Limit}
+	var resolvedCursor string
 	if s.page.IsDescending {
 		state = &feedState{latest: h.backend.GetReportedLedger()}
+	} else if s.page.IsCursorNow {
+		resolvedCursor = s.page.Cursor
 	}
+	events := s.encoder.AppendOpen(nil, resolvedCursor)
 	if s.hasEvents(state) {
 		events, err = s.appendEvents(events, state)
 	}
 	switch {
-	case s.scan.remainingCount < s.page.Limit:
+	case s.hasSentRecord():
 		return events, nil
-	case err == nil && !s.page.IsCursorNow: // A store that is cut off must refuse the stream, since it would stay silent.
-		_, err = h.backend.GetWatermark(s.request.Context())
+	case err == nil && !s.page.IsCursorNow && !s.hasEvents(state): // A stream that would stay silent is refused.
+		err = h.checkLedgersCanArrive(s.request.Context())
 	}
 	return events, err
 }
@@ -173,15 +174,27 @@ func (s *recordSource) hasEvents(state *feedState) bool {
 
 func (s *recordSource) isComplete() bool { return s.scan.remainingCount == 0 }
 
-// isResumable is false before the first record after cursor=now, since the SDKs would send "now" again.
-func (s *recordSource) isResumable() bool {
-	return !s.page.IsCursorNow || s.page.IsDescending || s.scan.remainingCount < s.page.Limit
+func (s *recordSource) hasSentRecord() bool { return s.scan.remainingCount < s.page.Limit }
+
+// isResumable is false before the first record after cursor=now, since the Go SDK would send "now" again.
+func (s *recordSource) isResumable() bool { return !s.page.IsCursorNow || s.hasClientCursor() }
+
+// hasClientCursor reports whether the SDK has a cursor other than "now". It reads the URL, which Last-Event-ID overrides in the page.
+func (s *recordSource) hasClientCursor() bool {
+	return s.request.Form.Get("cursor") != "now" || s.page.IsDescending || s.hasSentRecord()
+}
+
+// encodeClose returns nothing to a client whose only position is the last event ID, which the SDK would forget.
+func (s *recordSource) encodeClose() []byte {
+	if !s.hasClientCursor() {
+		return nil
+	}
+	return s.encoder.AppendClose(nil)
 }
 
 func (s *recordSource) appendEvents(events []byte, state *feedState) ([]byte, error) {
 	appendEvent := func(record *horizon.Record) bool {
-		events = strconv.AppendInt(append(events, "id: "...), int64(record.ID), 10)
-		events = append(record.AppendJSON(append(events, "\ndata: "...), s.base), "\n\n"...)
+		events = s.encoder.AppendRecord(events, record, s.page.IsDescending)
 		return len(events) < pageBytes
 	}
 	ledgers := state.getLedgersFrom(s.scan.GetLedgers(state.latest).First)
@@ -207,6 +220,7 @@ func (s *recordSource) appendEvents(events []byte, state *feedState) ([]byte, er
 type stateSource struct {
 	handler  *Handler
 	request  *http.Request
+	encoder  horizon.EventEncoder
 	describe describeStateFunc
 	account  [32]byte
 	// asOf is the last ledger that was considered, and digest the SHA-256 of the last event.
@@ -217,15 +231,15 @@ type stateSource struct {
 
 func (h *Handler) newStateSource(request *http.Request, describe describeStateFunc) (eventSource, error) {
 	account, err := horizon.ParseAccountID(request)
-	return &stateSource{handler: h, request: request, describe: describe, account: account}, err
+	return &stateSource{handler: h, request: request, encoder: horizon.NewEventEncoder(request), describe: describe, account: account}, err
 }
 
-func (s *stateSource) open(events []byte, _ *feedState) ([]byte, error) {
+func (s *stateSource) open(*feedState) ([]byte, error) {
 	end, err := s.handler.confirmEndOfHistory(s.request.Context())
 	if err != nil {
 		return nil, err
 	}
-	return s.appendEvents(events, &feedState{latest: end.Watermark.Ledger})
+	return s.appendEvents(s.encoder.AppendOpen(nil, ""), &feedState{latest: end.Watermark.Ledger})
 }
 
 func (s *stateSource) hasEvents(state *feedState) bool { return state.latest > s.asOf }
@@ -233,6 +247,8 @@ func (s *stateSource) hasEvents(state *feedState) bool { return state.latest > s
 func (s *stateSource) isComplete() bool { return s.eventCount >= stateEventLimit }
 
 func (s *stateSource) isResumable() bool { return true }
+
+func (s *stateSource) encodeClose() []byte { return s.encoder.AppendClose(nil) }
 
 func (s *stateSource) appendEvents(events []byte, state *feedState) ([]byte, error) {
 	ledgers := state.getLedgersFrom(s.asOf + 1)

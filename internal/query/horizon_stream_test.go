@@ -21,6 +21,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/wire/protocol"
 )
 
 // readCountingBackend counts the reads of ledgers.
@@ -182,6 +183,56 @@ func TestStreamEndsWhenItsStoreLosesTheQuorum(t *testing.T) {
 	node.leaderReply.Store(reply)
 	node.raiseWatermark(201)
 	fromNow.requireIDs([]string{fmt.Sprint(201 << 32)})
+}
+
+func TestHaltedNodeEndsAndRefusesStreamsThatHaveAllRecords(t *testing.T) {
+	t.Parallel()
+	node := startFollowingNode(t, getSharedChain(t), 200)
+	atEnd := fmt.Sprint("/ledgers?cursor=", 200<<32)
+	node.changeLeaderReply(func(reply *protocol.WatermarkReply) { reply.State, reply.Target = protocol.StateSyncing, 1000 })
+	stream := node.openStream(atEnd)
+	node.changeLeaderReply(func(reply *protocol.WatermarkReply) { reply.State = protocol.StateHalted })
+	require.Equal(t, `"byebye"`, stream.readField("data"))
+	node.requireStatus("/horizon"+atEnd, http.StatusServiceUnavailable, "Accept", "text/event-stream")
+	node.openStream(fmt.Sprint("/ledgers?cursor=", 199<<32)).requireIDs([]string{fmt.Sprint(200 << 32)})
+}
+
+// After "byebye" the JavaScript SDK would forget the ID, and send "now" again.
+func TestResumedStreamFromNowEndsWithoutByebyeBeforeItsFirstRecord(t *testing.T) {
+	t.Parallel()
+	node := startFollowingNode(t, getSharedChain(t), 200)
+	stream := node.openStream("/ledgers?cursor=now", "Last-Event-ID", fmt.Sprint(201<<32-1))
+	node.leaderReply.Store(nil)
+	require.Empty(t, stream.readField("data"))
+}
+
+// arrivingBackend calls arrive before FindHistoryEnd, as if that had waited for a ledger.
+type arrivingBackend struct {
+	query.Backend
+	arrive atomic.Pointer[func()]
+}
+
+func (b *arrivingBackend) FindHistoryEnd(ctx context.Context) (reader.HistoryEnd, error) {
+	if arrive := b.arrive.Swap(nil); arrive != nil {
+		(*arrive)()
+	}
+	return b.Backend.FindHistoryEnd(ctx)
+}
+
+func TestStreamFromNowHasTheLedgerThatArrivesWhileItOpens(t *testing.T) {
+	t.Parallel()
+	backend := new(arrivingBackend)
+	node := startNode(t, nodeOptions{wrapBackend: func(stored query.Backend) query.Backend {
+		backend.Backend = stored
+		return backend
+	}})
+	raiseWatermark := func(sequence chain.Sequence) {
+		node.changeLeaderReply(func(reply *protocol.WatermarkReply) { reply.Watermark.Ledger, reply.Target = sequence, sequence })
+	}
+	backend.arrive.Store(new(func() { raiseWatermark(testWatermark + 1) }))
+	stream := node.openStream("/ledgers?cursor=now")
+	raiseWatermark(testWatermark + 2)
+	stream.requireIDs([]string{fmt.Sprint((testWatermark + 1) << 32)})
 }
 
 // BenchmarkPaymentTo5000Streams measures the time from a ledger's watermark until the last of 5,000 clients, which

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"slices"
@@ -14,8 +15,10 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/clients/horizonclient"
+	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/protocols/horizon/operations"
 	"github.com/stellar/go-stellar-sdk/toid"
+	"github.com/stellar/go-stellar-sdk/txnbuild"
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"github.com/stretchr/testify/require"
 
@@ -266,6 +269,32 @@ func TestDescendingCursorOfANodeThatIsAheadSkipsNoLedger(t *testing.T) {
 	}
 	node.raiseWatermark(203)
 	node.openStream(getPath(204 << 32)).requireIDs([]string{fmt.Sprint(203 << 32), fmt.Sprint(202 << 32)})
+}
+
+// startNodeWithDataEntries returns the path of an account that has an entry for each of names, with that name as its value.
+func startNodeWithDataEntries(t *testing.T, names ...string) (node *testNode, accountPath string) {
+	c := newScriptedChain(t)
+	root := keypair.Root(c.passphrase)
+	for _, name := range names {
+		c.applyOperations(root, &txnbuild.ManageData{Name: name, Value: []byte(name)})
+	}
+	c.finishSegment()
+	return startNode(t, nodeOptions{source: &c.testChain, watermark: c.GetRange().Last}), "/accounts/" + root.Address()
+}
+
+func TestDataEntriesWithSlashesInTheirNamesAreFound(t *testing.T) {
+	t.Parallel()
+	names := []string{"/", "//", "a/", "/a", "a/b", "%2F"}
+	node, accountPath := startNodeWithDataEntries(t, names...)
+	prefix := "/horizon" + accountPath + "/data/"
+	for _, name := range names {
+		for _, suffix := range []string{"", "/"} {
+			response := node.requireStatus(prefix+url.PathEscape(name)+suffix, http.StatusOK, "Accept", "application/octet-stream")
+			require.Equal(t, name, string(response.body))
+		}
+	}
+	node.requireStatus(prefix, http.StatusNotFound)
+	node.requireStatus(prefix+"a/b", http.StatusNotFound)
 }
 
 func (n *testNode) requireStatus(path string, expected int, headers ...string) testResponse {
