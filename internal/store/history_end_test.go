@@ -128,3 +128,18 @@ func TestEndOfANodeWithoutNetworkHoldsUntilTheRecordChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestStoreWithoutALeaderTakesTheEndOfHistoryFromAPeer(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, stores := startReplicatedCluster(t, newChain(t, 1))
+		record := c.record.Load()
+		condition := &protocol.WatermarkReply{Epoch: record.Epoch, Watermark: record.Watermark, State: protocol.StateSynced, Target: 63}
+		for _, s := range stores[1:] {
+			s.applyState(protocol.StoreState{Condition: condition})
+		}
+		c.local.setPaused(true)
+		time.Sleep(10 * time.Second)
+		stores[0].requireHistoryEnd(63)
+		require.False(t, stores[0].findHistoryEnd().HasLeader)
+	})
+}

@@ -33,6 +33,7 @@ func (s *server) startMaintenance() {
 	})
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchMarks(s.ctx) })
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchDigests(s.ctx) })
+	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchFinalCondition(s.ctx) })
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.reader.ProbePeers(s.ctx) })
 	s.startMigrations()

@@ -80,10 +80,7 @@ func describeDoubt(evidence *protocol.WatermarkReply) string {
 // fetchEvidence returns a condition that held during this call. One from the session may have waited in a buffer or behind a blocked
 // write for any time, so it counts only if it is final. Otherwise the leader is asked.
 func (r *Reader) fetchEvidence(ctx context.Context, record *protocol.Record) protocol.WatermarkReply {
-	var last protocol.WatermarkReply
-	if condition := r.condition.Load(); condition != nil {
-		last = condition.WatermarkReply
-	}
+	last := r.getLastCondition()
 	if isFinal(&last, record) {
 		return last
 	}

@@ -168,6 +168,7 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	checkSegmentsOperation.register(mux, r)
 	checkDerivedOperation.register(mux, r)
 	readDigestsOperation.register(mux, r)
+	readConditionOperation.register(mux, r)
 	probeOperation.register(mux, r)
 	proveOperation.register(mux, r)
 }
