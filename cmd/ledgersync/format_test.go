@@ -45,6 +45,13 @@ var storedNodes = []struct {
 		contentDigest:   "e97a8f91e1acbdd6576220d53e35c6e8f48f722b7c2aa13c463a2f445def6786",
 		transactionHash: "d9c7006adc1619ef85c549f5702c2bea6a0afff1ebf122c8949df9debf7c9b78",
 	},
+	{
+		file:            "node-format-4.zip",
+		leaseCount:      1,
+		trustedHash:     "703:4590fe755ceb80d2ccb4e57b314ad11991d5d0e235905930e09a4df7f0ae4a67",
+		contentDigest:   "e97a8f91e1acbdd6576220d53e35c6e8f48f722b7c2aa13c463a2f445def6786",
+		transactionHash: "d9c7006adc1619ef85c549f5702c2bea6a0afff1ebf122c8949df9debf7c9b78",
+	},
 }
 
 // extractStoredNode returns a copy of a stored data directory, and the sync

@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ledgersync/internal/consensus"
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/chain"
@@ -218,14 +220,16 @@ func TestLostMajorityIsRemovedOnlyAsUnsafe(t *testing.T) {
 	c.start("store-0", "worker-0")
 	var expected *protocol.Status
 	// On a loaded machine a coordinator can lose its vote just before it is killed. The store's record tells.
-	for voterCount := 0; voterCount < 3; {
-		c.start(lost...)
+	for lostVoterCount := 0; lostVoterCount < len(lost); {
+		c.start(lost[0], lost[1], "coordinator-2") // A new node waits for every coordinator.
 		expected = c.waitUntilSynced(3)
-		c.kill(lost...)
+		c.kill("coordinator-2", lost[0], lost[1])
 		stored, _, err := nodestate.Read(vfs.OS{}, filepath.Join(c.directory, "store-0"))
 		require.NoError(t, err)
-		voterCount = len(stored.Consensus.Voters)
+		isKept := func(voter consensus.Node) bool { return !slices.Contains(lost, voter.Name) }
+		lostVoterCount = len(slices.DeleteFunc(stored.Consensus.Voters, isKept))
 	}
+	require.NoError(t, os.RemoveAll(filepath.Join(c.directory, "coordinator-2")))
 	c.kill("worker-0")
 	c.start("coordinator-2")
 	c.waitForRefusal(lost[0], lost[1], "member remove --lost")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -65,6 +66,18 @@ type report struct {
 	Node
 	state      *State
 	isWritable bool
+	// continuity and watermark are those of its header.
+	continuity Continuity
+	watermark  chain.Sequence
+}
+
+// findReport returns the element of reports that key has sent, or nil.
+func findReport(reports []report, key memberKey) *report {
+	index := slices.IndexFunc(reports, func(heard report) bool { return heard.memberKey == key })
+	if index < 0 {
+		return nil
+	}
+	return &reports[index]
 }
 
 // findNewest returns the State with the highest position. By raft's rules it includes every entry that any of them has committed.
@@ -141,6 +154,7 @@ func (r *round) buildState(instanceID string) *State {
 			record.FindStore(lost.Name).State = protocol.MemberRemoved
 		}
 	}
+	r.planRecovery(state)
 	var candidates []candidate
 	for _, sealed := range r.sealed {
 		if state.admits(sealed.memberKey) {

@@ -7,6 +7,8 @@
 // If a majority of the voters has restarted, the raft group is gone. A cold start then forms the next generation from
 // the newest State on the disks. That is the only protocol written here, and cold_start.go explains it.
 //
+// durability.go keeps the coordinators from being the only holders of a change, and recovery.go guards against old disks.
+//
 // Timeouts select voters and leaders, and trigger a cold start. None of them decides a watermark.
 //
 // The type machine makes every decision and does no I/O. Member connects it to the network, the disk and the clock.
@@ -15,6 +17,7 @@ package consensus
 import (
 	"log/slog"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -61,6 +64,12 @@ type Options struct {
 	StoreNames []string
 	// State is what Save last wrote to this process's directory, however old. It is zero on an empty disk.
 	State State
+	// Continuity is that of State.
+	Continuity Continuity
+	// Committed is a watermark that an earlier process with this directory has seen committed. It may exceed that of State.
+	Committed chain.Sequence
+	// IsSupervised states that no earlier process of any member still runs, whatever its address was. Only a coordinator uses it.
+	IsSupervised bool
 	// Save returns nil once its argument is durable. It is never called concurrently, and is called again after an error.
 	Save        func(State) error
 	Credentials *transport.Credentials

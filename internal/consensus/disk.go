@@ -13,6 +13,7 @@ type disk struct {
 	// stored is the State with the highest position that this process has had. savedPosition is that of the durable one.
 	stored        *State
 	savedPosition Position
+	continuity    Continuity
 	// writeTime is the start of the write in progress, or zero.
 	writeTime time.Time
 	// failure describes the last write if it failed or was slow.
@@ -42,6 +43,7 @@ func (d *disk) endWrite(now time.Time, written *State, err error) {
 		return
 	}
 	d.savedPosition = written.Position
+	d.continuity = ContinuityMount
 	d.failure = ""
 	if duration > slowWriteTimeout {
 		d.failure = fmt.Sprintf("the last write took %v", duration.Round(tickInterval))

@@ -274,6 +274,10 @@ func (m *machine) deliverRaft(produced *pb.Message) {
 func (m *machine) endWrite(now time.Time, written *State, err error) {
 	m.now = now
 	m.disk.endWrite(now, written, err)
+	if err == nil {
+		m.recordOwnWrite(written)
+		m.announceOwnWrite(written)
+	}
 	m.drainGroup()
 	m.continueReconciliation()
 	m.flush()

@@ -63,6 +63,7 @@ func (m *machine) receiveProposal(received *message) {
 	next := *g.last
 	next.Version++
 	next.Record = *decodeValue[protocol.Record](received.Record)
+	addPendingStores(g.last, &next)
 	_ = g.Propose(encodeValue(&next)) // dropped during a transfer of the leadership; the proposer repeats it
 	m.drainGroup()
 }
@@ -108,6 +109,9 @@ func (m *machine) reconcile() {
 		return
 	}
 	m.forgetAbsentMembers(next)
+	m.releasePendingStores(next)
+	// The entry that admits a process replaces its State, so it must keep its watermark.
+	next.Record.RaiseMinWatermark(m.findMissedWatermark())
 	m.proposeConfiguration(next)
 }
 
@@ -131,7 +135,8 @@ func (m *machine) canCommit() bool {
 func (m *machine) proposeConfiguration(next *State) {
 	g := m.group
 	changes := listChanges(g.last, next)
-	hasNewRecord := next.Record.Leader != g.last.Record.Leader || !slices.Equal(next.Record.Stores, g.last.Record.Stores)
+	hasNewRecord := next.Record.Leader != g.last.Record.Leader || next.Record.MinWatermark != g.last.Record.MinWatermark ||
+		!slices.Equal(next.Record.Stores, g.last.Record.Stores)
 	if hasNewRecord {
 		next.Version++
 	}
@@ -139,7 +144,8 @@ func (m *machine) proposeConfiguration(next *State) {
 	case len(changes) > 0:
 		next.PreviousVoters = g.last.Voters
 		m.proposeChange(&pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes, Context: encodeValue(next)})
-	case hasNewRecord, !slices.Equal(next.Coordinators, g.last.Coordinators), !slices.Equal(next.ForgottenStores, g.last.ForgottenStores):
+	case hasNewRecord, !slices.Equal(next.Coordinators, g.last.Coordinators), !slices.Equal(next.ForgottenStores, g.last.ForgottenStores),
+		!slices.Equal(next.PendingStores, g.last.PendingStores):
 		_ = g.Propose(encodeValue(next)) // If it is dropped, the next tick repeats it.
 		m.drainGroup()
 	}
@@ -234,6 +240,11 @@ func (m *machine) checkAdmission(p *peer) error {
 	}
 	if !last.admits(p.memberKey) {
 		return fmt.Errorf("%s is not a member; run 'ledgersync store add %s' to make it one", p.memberKey, p.Name)
+	}
+	// Otherwise the loss of the coordinators' disks would leave stores that do not know each other.
+	if p.Role == RoleStore && slices.Contains(last.PendingStores, p.Name) {
+		return fmt.Errorf("%s joins once another store has saved its addition. If none can, add it to store_names, and restart "+
+			"all coordinators together", p.memberKey)
 	}
 	if p.header.Position.Generation > last.Position.Generation {
 		return fmt.Errorf("%s has a record of generation %d, but the running members have only %d. Restart them, or start it on an "+

@@ -28,8 +28,10 @@ type machine struct {
 	group    *group // nil while incarnation has no raft node
 	// committed is the last State that this process has seen committed, in any group.
 	committed *State
-	reads     reads
-	trigger   trigger // coordinators only
+	// storeWrite is the latest that this process knows of.
+	storeWrite storeWrite
+	reads      reads
+	trigger    trigger // coordinators only
 
 	// quorumTime is the last tick with a quorum, or the start.
 	quorumTime time.Time
@@ -59,8 +61,9 @@ func (e *OtherNodeError) Error() string {
 func newMachine(options Options, now time.Time) *machine {
 	m := &machine{options: options, startTime: now, now: now, quorumTime: now, peers: peerTable{}, timeout: FailureTimeout}
 	m.self.Process = Process{memberKey{options.Role, options.Name}, options.Address, newID(), options.Zone}
-	m.disk = disk{stored: &options.State, savedPosition: options.State.Position}
-	m.trigger.roster = roster{storeNames: options.StoreNames, coordinatorAddresses: options.Coordinators}
+	m.disk = disk{stored: &options.State, savedPosition: options.State.Position, continuity: options.Continuity}
+	m.recordOwnWrite(&options.State)
+	m.trigger.roster = roster{storeNames: options.StoreNames, coordinatorAddresses: options.Coordinators, isSupervised: options.IsSupervised}
 	m.replaceIncarnation(ballot{})
 	return m
 }
@@ -136,6 +139,9 @@ func (m *machine) receiveThrough(relay *peer, sender Process, received *message)
 	}
 	if m.fatalError != nil {
 		return
+	}
+	if received.Header.Lineage.checkMatch(m.disk.stored.getLineage()) == nil {
+		m.recordStoreWrite(received.Header.StoreWrite)
 	}
 	m.dispatch(p, received)
 	if !wasLive {
@@ -325,6 +331,7 @@ func (m *machine) sendDirectly(recipient Process, sent *message) {
 func (m *machine) addHeader(recipient Process, sent *message) {
 	sent.Header = header{
 		Incarnation: m.incarnation, Position: m.disk.stored.Position, Lineage: m.disk.stored.getLineage(),
+		Continuity: m.disk.continuity, Watermark: max(m.disk.stored.Record.Watermark.Ledger, m.options.Committed), StoreWrite: m.storeWrite,
 		IsLeadingARound: m.trigger.round != nil, WriteFailure: m.disk.describeFailure(m.now), SendTime: m.now.Sub(m.startTime),
 	}
 	if m.hasQuorum() {

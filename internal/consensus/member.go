@@ -42,6 +42,7 @@ type Member struct {
 type view struct {
 	status    Status
 	committed *State
+	saved     storeWrite
 	time      time.Time
 	changed   chan struct{}
 }
@@ -134,11 +135,12 @@ func (m *Member) handleEvent(event func(now time.Time)) {
 // updateView publishes a commit or a change of the quorum at once, and other changes within a heartbeat.
 func (m *Member) updateView(now time.Time) {
 	previous := m.view.Load()
-	isUnchanged := previous.committed == m.machine.committed && previous.status.HasQuorum == m.machine.hasQuorum()
+	saved := m.machine.getSavedCommit()
+	isUnchanged := previous.committed == m.machine.committed && previous.saved == saved && previous.status.HasQuorum == m.machine.hasQuorum()
 	if isUnchanged && now.Sub(previous.time) < protocol.HeartbeatInterval {
 		return
 	}
-	next := &view{status: m.buildStatus(now), committed: m.machine.committed, time: now, changed: previous.changed}
+	next := &view{status: m.buildStatus(now), committed: m.machine.committed, saved: saved, time: now, changed: previous.changed}
 	if isUnchanged && reflect.DeepEqual(next.status, previous.status) {
 		m.view.Store(next)
 		return
@@ -318,4 +320,12 @@ func buildProposal(base *protocol.Record, change func(*protocol.Record) error) (
 func (m *Member) DeclareLost(name string, isUnsafe bool) (err error) {
 	m.handleEvent(func(now time.Time) { err = m.machine.declareLost(now, name, isUnsafe) })
 	return err
+}
+
+// HasSuccessor reports whether a cold start hears another process in place of the voter with the given name.
+// DeclareLost then concerns only the former process, and the member stays.
+func (m *Member) HasSuccessor(name string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(findDisplacedVoters(m.machine.listReports(), name)) > 0
 }

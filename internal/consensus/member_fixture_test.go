@@ -105,6 +105,9 @@ func (c *testCluster) startAt(hostName, name string) {
 		Credentials: c.credentials.WithDialer(h.process.Dial), Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("host", hostName),
 	}
 	options.Zone = c.zones[name]
+	if options.State.Position != (Position{}) {
+		options.Continuity = ContinuityMount // No member notices that its disk is old.
+	}
 	for _, coordinator := range c.coordinators {
 		options.Coordinators = append(options.Coordinators, fmt.Sprint(coordinator, ":", testPort))
 	}

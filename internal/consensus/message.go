@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
 
 type messageKind uint8
 
@@ -50,6 +54,11 @@ type header struct {
 	// Position and Lineage are those of its newest State.
 	Position Position
 	Lineage  lineage
+	// Continuity is that of its disk. Watermark is the highest on that disk.
+	Continuity Continuity
+	Watermark  chain.Sequence
+	// StoreWrite is the latest that it knows of.
+	StoreWrite storeWrite
 	// LeaderAddress is that of its raft leader. It is empty without a quorum.
 	LeaderAddress   string
 	IsLeadingARound bool

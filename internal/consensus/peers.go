@@ -31,6 +31,14 @@ type peer struct {
 
 func (p *peer) getNode() Node { return Node{p.Process, p.header.Incarnation.RaftID} }
 
+// buildReport returns the report of p with its State, as of the header received.
+func (p *peer) buildReport(received *header) report {
+	return report{
+		Node: Node{p.Process, received.Incarnation.RaftID}, state: p.report, isWritable: received.WriteFailure == "",
+		continuity: received.Continuity, watermark: received.Watermark,
+	}
+}
+
 func (p *peer) getTimeout() time.Duration {
 	return min(max(FailureTimeout, roundTripFactor*p.roundTrip), maxFailureTimeout)
 }

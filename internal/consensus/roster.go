@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +18,10 @@ type roster struct {
 	lost []memberKey
 	// isUnsafe is true if the operator has also stated that the lost members no longer run.
 	isUnsafe bool
+	// stopped holds the raft IDs of the displaced voters that the operator has declared stopped. Its array is never modified.
+	stopped []uint64
+	// isSupervised is Options.IsSupervised.
+	isSupervised bool
 }
 
 // checkReports returns nil if a cold start may proceed from reports, and otherwise tells the operator why not.
@@ -30,7 +35,61 @@ func (r *roster) checkReports(reports []report) error {
 		return fmt.Errorf("waiting for %s: a majority of the voters has stopped or restarted, and an absent member may hold a higher "+
 			"watermark. Start each one, or run 'ledgersync member remove --lost NAME' for each that is gone", joinMembers(absent))
 	}
-	return r.checkLosses(reports)
+	return cmp.Or(r.checkLosses(reports), r.checkSuccessors(reports), r.checkRemainingDisks(reports))
+}
+
+// checkRemainingDisks returns an error if a member is left out although the others' disks may lack later commands and members.
+func (r *roster) checkRemainingDisks(reports []report) error {
+	gone := r.listUnheard(reports)
+	if r.isUnsafe || len(gone) == 0 || r.excludesLaterState(reports, ContinuityFile) {
+		return nil
+	}
+	return fmt.Errorf("too many of the running members have empty or restored disks, so the newest record may be only on %s, or on a store "+
+		"that was added later. Start that member, or repeat 'ledgersync member remove --lost' with --unsafe", joinMembers(gone))
+}
+
+// listDisplacedVoters returns the last voters whose names are heard from another address, without the disk of that voter.
+// Sealing the successor does not end the voter's raft node, which may only be cut off.
+func listDisplacedVoters(reports []report) (displaced []Node) {
+	newest := findNewest(reports)
+	for _, voter := range slices.Concat(newest.Voters, newest.PreviousVoters) {
+		heard := findReport(reports, voter.memberKey)
+		if heard == nil || heard.Address == voter.Address || hasNode(displaced, voter.RaftID) {
+			continue
+		}
+		hasDiskOfVoter := heard.continuity > ContinuityNone && slices.ContainsFunc(slices.Concat(heard.state.Voters, heard.state.PreviousVoters),
+			func(listed Node) bool { return listed.ProcessID == voter.ProcessID })
+		if !hasDiskOfVoter {
+			displaced = append(displaced, voter)
+		}
+	}
+	return displaced
+}
+
+func findDisplacedVoters(reports []report, name string) []Node {
+	return slices.DeleteFunc(listDisplacedVoters(reports), func(voter Node) bool { return voter.Name != name })
+}
+
+// checkSuccessors returns an error if the displaced and the lost voters may still be a quorum.
+func (r *roster) checkSuccessors(reports []report) error {
+	displaced := listDisplacedVoters(reports)
+	isUndeclared := func(voter Node) bool { return !slices.Contains(r.stopped, voter.RaftID) }
+	if r.isSupervised || !slices.ContainsFunc(displaced, isUndeclared) {
+		return nil
+	}
+	if !findNewest(reports).hasMajority(func(voter Node) bool {
+		return hasNode(displaced, voter.RaftID) || findReport(reports, voter.memberKey) == nil
+	}) {
+		return nil
+	}
+	var former, names []string
+	for _, voter := range displaced {
+		former = append(former, fmt.Sprintf("%s at %s", voter.memberKey, voter.Address))
+		names = append(names, voter.Name)
+	}
+	return fmt.Errorf("processes with other addresses and empty or copied disks have taken the names of voters (%s), which may still "+
+		"run with a majority of the votes, and report another watermark. Make sure that those are stopped, and run "+
+		"'ledgersync member remove --lost --unsafe %s'", strings.Join(former, ", "), strings.Join(names, " "))
 }
 
 // checkOneNode returns an error unless the reports come from distinct members of one node.
@@ -112,22 +171,14 @@ func (r *roster) listUnheard(reports []report) []memberKey {
 		keys = append(keys, voter.memberKey)
 	}
 	slices.SortFunc(keys, memberKey.compare)
-	return slices.DeleteFunc(slices.Compact(keys), func(key memberKey) bool {
-		return slices.ContainsFunc(reports, func(heard report) bool { return heard.memberKey == key })
-	})
+	return slices.DeleteFunc(slices.Compact(keys), func(key memberKey) bool { return findReport(reports, key) != nil })
 }
 
-// listMissingCoordinators returns nothing once a State names the coordinators. Until then a cold start needs a majority
-// of the configured ones, and the result has the unheard ones, with their addresses as their names.
+// listMissingCoordinators returns nothing once a State names the coordinators. Until then any of the configured ones may have
+// the only record, and the result has the unheard ones that are not lost, with their addresses as their names.
 func (r *roster) listMissingCoordinators(reports []report) (missing []memberKey) {
 	if findNewest(reports).Position.Generation > 0 {
 		return nil
-	}
-	heardCount := 0
-	for _, heard := range reports {
-		if heard.Role == RoleCoordinator {
-			heardCount++
-		}
 	}
 	expectedCount := 0
 	for _, address := range r.coordinatorAddresses {
@@ -140,14 +191,30 @@ func (r *roster) listMissingCoordinators(reports []report) (missing []memberKey)
 			missing = append(missing, key)
 		}
 	}
-	if 2*heardCount > expectedCount {
+	// A coordinator may state another form of its address than the configured one.
+	if countCoordinators(reports) >= expectedCount {
 		return nil
 	}
 	return missing
 }
 
+func countCoordinators(reports []report) (count int) {
+	for _, heard := range reports {
+		if heard.Role == RoleCoordinator {
+			count++
+		}
+	}
+	return count
+}
+
 // declareLost returns a roster in which the absent members with the given name, or coordinators with that address, are lost.
+// If another process has taken the name, only the former one is declared stopped, and the member is still awaited.
 func (r *roster) declareLost(reports []report, name string, isUnsafe bool) (roster, error) {
+	if stopped := findDisplacedVoters(reports, name); isUnsafe && len(stopped) > 0 {
+		next := *r
+		next.stopped = slices.Concat(r.stopped, listRaftIDs(stopped))
+		return next, nil
+	}
 	absent := slices.Concat(r.listUnheard(reports), r.listMissingCoordinators(reports))
 	byAddress := memberKey{Role: RoleCoordinator}
 	for _, coordinator := range findNewest(reports).Coordinators {
@@ -157,7 +224,8 @@ func (r *roster) declareLost(reports []report, name string, isUnsafe bool) (rost
 	}
 	named := slices.DeleteFunc(slices.Clone(absent), func(key memberKey) bool { return key.Name != name && key != byAddress })
 	if len(named) == 0 {
-		return *r, fmt.Errorf("%.100q is not an absent member; the absent ones are: %s", name, joinMembers(absent))
+		return *r, errors.Join(fmt.Errorf("%.100q is not an absent member; the absent ones are: %s", name, joinMembers(absent)),
+			r.checkSuccessors(reports))
 	}
 	next := *r
 	next.lost = slices.Concat(r.lost, slices.DeleteFunc(named, r.isLost))

@@ -196,7 +196,8 @@ func (s *search) stepSeals(w world, index int) {
 		if r := s.rounds[coordinator.round]; r != nil && r.ballot == w.getBallot(seal) {
 			arguments := [3]uint64{next.getRaftID(index), uint64(w.members[index].disk)}
 			coordinator.round = s.deriveRound(coordinator.round, "seal", arguments, func(r *round) bool {
-				r.addSeal(report{Node: s.getNode(&next, index), state: s.getDisk(&next, index), isWritable: true})
+				// No member notices that its disk is old.
+				r.addSeal(report{Node: s.getNode(&next, index), state: s.getDisk(&next, index), isWritable: true, continuity: ContinuityMount})
 				r.isChecking = r.isChecking || s.endsSealEarly(r)
 				return true
 			})

@@ -36,8 +36,10 @@ type State struct {
 	Voters          []Node   `json:",omitempty"`
 	// PreviousVoters is set during a change of the raft configuration. A quorum then needs a majority of both lists.
 	PreviousVoters []Node `json:",omitempty"`
-	// Learners is not stored, since no cold start needs it.
+	// Learners and PendingStores are not stored, since no cold start needs them.
 	Learners []Node `json:"-" cbor:"Learners,omitempty"`
+	// PendingStores names the added stores that get no raft node until another store has saved their addition.
+	PendingStores []string `json:"-" cbor:"PendingStores,omitempty"`
 }
 
 // Node is one raft node: a process of a member, between two losses of its raft state.
@@ -82,6 +84,15 @@ func (s *State) isQuorum(isCounted func(Node) bool) bool {
 		}
 	}
 	return true
+}
+
+// hasMajority reports whether the voters that satisfy isCounted are a quorum before or after the change of the configuration.
+func (s *State) hasMajority(isCounted func(Node) bool) bool {
+	return slices.ContainsFunc(s.listVoterSets(), func(voters []Node) bool { return isMajority(voters, isCounted) })
+}
+
+func (s *State) canCommitWithoutStores() bool {
+	return s.hasMajority(func(voter Node) bool { return voter.Role == RoleCoordinator })
 }
 
 func isMajority(voters []Node, isCounted func(Node) bool) bool {

@@ -4,13 +4,17 @@ import (
 	"fmt"
 	"slices"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
 // Status is a member's view of the group. It may be stale, and its slices must not be modified.
 type Status struct {
 	// Record is the last one that this process has seen committed, or nil before the first.
-	Record    *protocol.Record
+	Record *protocol.Record
+	// SavedLedger is the end of the stitched ledgers of Record that a store has saved as such. No higher watermark may be proposed.
+	SavedLedger chain.Sequence
+
 	HasQuorum bool
 	// Cause tells an operator why there is no quorum. It is empty with one.
 	Cause string
@@ -41,6 +45,7 @@ func (m *machine) buildStatus() Status {
 		return status
 	}
 	status.Record = &state.Record
+	status.SavedLedger = m.getSavedCommit().Settled
 	status.Generation = state.Position.Generation
 	status.RaftTerm = state.Position.Term
 	status.Voters = formatMembers(listKeys(state.Voters))

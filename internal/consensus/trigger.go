@@ -36,6 +36,7 @@ func (m *machine) repeatColdStart() {
 		t.round = nil
 		t.completeTime = time.Time{}
 		t.roster.lost = nil
+		t.roster.stopped = nil
 		t.roster.isUnsafe = false
 		return
 	}
@@ -68,10 +69,10 @@ func (m *machine) sendProbe(p *peer, cause string) {
 
 // listReports returns the latest answers of this process and the live peers to the probes.
 func (m *machine) listReports() []report {
-	reports := []report{{Node: Node{m.self.Process, m.incarnation.RaftID}, state: m.disk.stored}}
+	reports := []report{{Node: Node{m.self.Process, m.incarnation.RaftID}, state: m.disk.stored, continuity: m.disk.continuity}}
 	for _, p := range m.peers.listLive(m.now) {
 		if p.report != nil {
-			reports = append(reports, report{Node: p.getNode(), state: p.report})
+			reports = append(reports, p.buildReport(&p.header))
 		}
 	}
 	return reports
@@ -110,7 +111,8 @@ func (m *machine) startColdStartIfDue() {
 	if canElectLeader(reports) && m.now.Sub(t.completeTime) < electionAllowance*m.timeout {
 		return
 	}
-	// If every other disk is old, a forgotten member may have returned since. One that runs gets the time to say so.
+	// If every other disk is old, a forgotten member may have returned since. One that runs gets the time to contribute its
+	// commands. The watermark does not depend on that: planRecovery withholds it.
 	if t.roster.hasForgottenMember(findNewest(reports)) && m.now.Sub(t.completeTime) < m.timeout {
 		return
 	}
@@ -198,7 +200,7 @@ func (m *machine) receiveSealed(p *peer, received *message) {
 		return
 	}
 	p.report = decodeValue[State](received.State)
-	r.addSeal(report{Node: Node{p.Process, answer.RaftID}, state: p.report, isWritable: received.Header.WriteFailure == ""})
+	r.addSeal(p.buildReport(&received.Header))
 	if r.isChecking {
 		m.sendRound()
 	}

@@ -50,7 +50,23 @@ func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest)
 		return nil, err
 	}
 	l.runStep() // The next status shows the change.
+	if err := l.awaitStoreWrite(ctx); err != nil {
+		return nil, err
+	}
 	return &protocol.AdminReply{IsRemoved: request.DrainStore != "" && !record.IsMember(request.DrainStore)}, nil
+}
+
+// listMembers serves protocol.ListMembersProcedure.
+func (l *leader) listMembers(ctx context.Context, _ *protocol.Empty) (*protocol.MemberList, error) {
+	if err := l.awaitState(ctx, l.working); err != nil {
+		return nil, err
+	}
+	if err := l.awaitStoreWrite(ctx); err != nil {
+		return nil, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return &protocol.MemberList{Stores: l.stores.ListStatus(), Coordinators: l.listCoordinators()}, nil
 }
 
 // checkVotersCanWrite returns a refusal that names the voters whose disks delay a commit, if there are any.

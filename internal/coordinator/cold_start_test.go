@@ -148,7 +148,12 @@ func TestColdStartWaitsForTheNewestStore(t *testing.T) {
 			startStores(stores[0], stores[2])
 			n.requireUnavailable(lateDuration, "store-b")
 			stores[1].start()
-			n.requireWatermark(127)
+			stores[2].waitForWatermark(127)
+			if isEmpty { // The two empty members were a quorum, which may have committed more.
+				n.requireRecovery(stores...)
+			} else {
+				n.requireWatermark(127)
+			}
 		})
 	}
 }
@@ -242,7 +247,8 @@ func TestLossOfAMajorityNeedsTheOperatorsConsent(t *testing.T) {
 			_, err = n.removeLost(name, true)
 			require.NoError(t, err)
 		}
-		n.requireWatermark(127)
+		n.changeSettings(protocol.SettingsChange{Replicas: 1})
+		n.requireRecovery(stores[0])
 	})
 }
 

@@ -103,7 +103,8 @@ func runServer(parent context.Context, options Options) error {
 	s.member = consensus.New(consensus.Options{
 		NodeID: options.NodeID, Role: consensus.RoleCoordinator, Name: options.Name, Address: options.Address, Zone: options.Zone,
 		Coordinators: options.Coordinators, StoreNames: options.StoreNames,
-		State: directory.GetSnapshot().Consensus, Save: directory.SaveState, Credentials: options.Credentials, Logger: slog.Default(),
+		State: directory.GetSnapshot().Consensus, Continuity: directory.GetContinuity(), Save: directory.SaveState,
+		IsSupervised: options.isRunBySync(), Credentials: options.Credentials, Logger: slog.Default(),
 	})
 	s.replica = replication.Open(replication.Options{
 		FS: options.FS, Directory: options.Directory, NodeID: options.NodeID, Name: options.Name, Address: options.Address, IsCoordinator: true,
@@ -220,6 +221,7 @@ func (s *server) newHandler() http.Handler {
 	handleSession(s, mux, replication.SessionProcedure, func(l *leader) replicaSessionFunc { return l.runReplicaSession })
 	handleCall(s, mux, protocol.GetWatermarkProcedure, (*leader).getWatermark)
 	handleCall(s, mux, protocol.GetStatusProcedure, (*leader).getStatus)
+	handleCall(s, mux, protocol.ListMembersProcedure, (*leader).listMembers)
 	handleCall(s, mux, protocol.AdministerProcedure, (*leader).administer)
 	handleCall(s, mux, protocol.GetAuditProcedure, (*leader).getAudit)
 	handleCall(s, mux, protocol.ListTrustedHashesProcedure, (*leader).listTrustedHashes)

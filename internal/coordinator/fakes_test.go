@@ -55,6 +55,9 @@ type fakeStore struct {
 	storeDisk
 	foreign []chain.Range
 	peers   *protocol.PeerReport
+	// isCopy makes the store recognize state as restored. acceptsState, unless it is nil, selects the writes of the record that succeed.
+	isCopy       bool
+	acceptsState func(*consensus.State) bool
 	// isRecordStuck makes each write of the record fail.
 	isRecordStuck, hasRecordFailure bool
 	isDrained                       bool
@@ -103,7 +106,12 @@ func (s *fakeStore) start() {
 			NodeID: s.nodeID, Role: consensus.RoleStore, Name: s.hello.Name, Address: getAddress(s.host), Coordinators: addresses,
 			Save: s.saveState, Credentials: credentials, Logger: slog.Default(),
 		}
-		s.update(func() { options.State = s.state })
+		s.update(func() {
+			options.State = s.state
+			if s.state.Position != (consensus.Position{}) && !s.isCopy {
+				options.Continuity = consensus.ContinuityMount
+			}
+		})
 		member, mux, client := consensus.New(options), http.NewServeMux(), transport.NewLeaderClient(credentials, addresses)
 		member.RegisterHandler(mux)
 		getRecord := func() *protocol.Record {
@@ -132,7 +140,11 @@ func (s *fakeStore) saveState(state consensus.State) error {
 	if s.isRecordStuck {
 		return errors.New("input/output error")
 	}
+	if s.acceptsState != nil && !s.acceptsState(&state) {
+		return errors.New("no space left on device")
+	}
 	s.state = state
+	s.isCopy = false
 	return nil
 }
 

@@ -72,6 +72,7 @@ type leader struct {
 	unsavedAnchors []chain.Anchor
 	tip            networktip.View
 	trust          networkTrust
+	recovery       recoveryState
 	absences       problemlog.Absences
 	// reported may be given to clients while isReportable is true. reportable is closed meanwhile.
 	reported     chain.Watermark
@@ -118,6 +119,7 @@ func newLeader(ctx context.Context, s *server, term *consensus.Term) (*leader, e
 		logger: slog.Default(), wakeStep: wait.NewSignal(), record: record,
 		isNewNode: record.Identity == protocol.Identity{}, reportable: make(chan struct{}), working: make(chan struct{}),
 	}
+	l.recovery.generation = record.RecoveryGeneration
 	s.stateMutex.Lock()
 	l.isAfterFailover = s.hasSeenOtherLeader
 	s.stateMutex.Unlock()

@@ -33,7 +33,7 @@ func newMetrics(s *server) metrics {
 			}
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			if !l.isReportable {
+			if !l.isReportable || l.record.IsWatermarkWithheld() {
 				return nil
 			}
 			return l.buildStatus()

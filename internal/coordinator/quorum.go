@@ -10,6 +10,9 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+// storeWriteTimeout outlasts a write that is slow enough to cost a store its vote.
+const storeWriteTimeout = 4 * consensus.FailureTimeout
+
 // watchMember follows the member's status until ctx ends.
 func (s *server) watchMember(ctx context.Context) {
 	var elected consensus.Status
@@ -100,10 +103,22 @@ func (l *leader) callWithQuorum(ctx context.Context, operation func(context.Cont
 	return record, err
 }
 
+// awaitStoreWrite precedes the reply to each command. It returns a refusal unless a store saves the committed record in time.
+func (s *server) awaitStoreWrite(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeWriteTimeout+s.member.GetLinkDelay())
+	defer cancel()
+	if err := s.member.AwaitStoreWrite(ctx); err != nil {
+		return newRefusal("the change is not durable, and the loss of the coordinators' disks undoes it; start or repair a store, "+
+			"and repeat the command: %v", err)
+	}
+	return nil
+}
+
 // removeLostMember serves protocol.RemoveLostProcedure.
 func (s *server) removeLostMember(_ context.Context, request *protocol.RemoveLostRequest) (*protocol.RemoveLostReply, error) {
+	reply := &protocol.RemoveLostReply{HasSuccessor: s.member.HasSuccessor(request.Name)}
 	err := s.member.DeclareLost(request.Name, request.IsUnsafe)
-	reply := &protocol.RemoveLostReply{HasQuorum: errors.Is(err, consensus.ErrHasQuorum)}
+	reply.HasQuorum = errors.Is(err, consensus.ErrHasQuorum)
 	if err != nil && !reply.HasQuorum {
 		return nil, newRefusal("%v", err)
 	}

@@ -20,7 +20,8 @@ const (
 
 // buildProposal returns nil if the record is up to date.
 func (l *leader) buildProposal() *proposal.Proposal {
-	p := &proposal.Proposal{Watermark: l.stores.FindPreparedWatermark()}
+	p := &proposal.Proposal{Watermark: l.findNextWatermark(), EndedRecovery: l.findEndedRecovery()}
+	p.HasFollowedNetwork = !l.record.HasFollowedNetwork && l.network != nil && l.condition.State == protocol.StateSynced
 	if !l.areSettingsCommitted() && !l.prefix.Table.HasUnknownStore() {
 		p.ReplicaCount = l.estimateReplicas()
 	}
@@ -41,6 +42,13 @@ func (l *leader) buildProposal() *proposal.Proposal {
 		return nil
 	}
 	return p
+}
+
+// findNextWatermark returns the prepared watermark, or nil until a store has saved that its ledgers are stitched.
+// A cold start from that store alone then reports no lower one, even if only coordinators have saved the watermark itself.
+func (l *leader) findNextWatermark() *chain.Watermark {
+	status, _ := l.member.GetStatus()
+	return l.stores.FindPreparedWatermark(status.SavedLedger)
 }
 
 // isSettlingDue reports whether the next ledgers may be settled. Every member decodes and syncs each commit, so

@@ -29,7 +29,11 @@ var errRecordNotAdopted = errors.New("the leader has not adopted the committed w
 
 // awaitLinearizable returns nil once the leader's state may be reported. A refusal names what the leader is waiting for.
 func (l *leader) awaitLinearizable(ctx context.Context) error {
-	return l.awaitState(ctx, l.getReportable())
+	l.awaitRecovery(ctx)
+	if err := l.awaitState(ctx, l.getReportable()); err != nil {
+		return err
+	}
+	return l.checkRecovery()
 }
 
 func (l *leader) getReportable() <-chan struct{} {
@@ -88,6 +92,10 @@ func (l *leader) describeWait() string {
 	case len(absent) > 0:
 		cause = fmt.Sprintf("waiting for the stores %v to connect", absent)
 	}
+	return l.appendProgress(cause)
+}
+
+func (l *leader) appendProgress(cause string) string {
 	return fmt.Sprintf("%s%s%.1f%% of the work up to ledger %d is committed",
 		cause, protocol.ProgressSeparator, 100*l.getCommittedFraction(l.getTarget()), l.getTarget())
 }

@@ -28,7 +28,8 @@ type step struct {
 	apply func(*legacyDirectory) error
 }
 
-// steps converts formats 1 and 2 to format 3. The first step that changes what an earlier release reads makes
+// steps converts formats 1 and 2 to the present one. Package nodestate reads format 3 itself.
+// The first step that changes what an earlier release reads makes
 // that release refuse the directory. The last one ends the migration, so after a crash all steps run again.
 var steps = []step{
 	{"list the received segments", consensus.RoleStore, (*legacyDirectory).writeReceivedIDs},

@@ -1,6 +1,6 @@
 // Package nodestate persists what every member of a node keeps, store or coordinator: the identity of
 // its directory, its copy of the record, and append-only logs. Every file has a checksum. The package
-// knows only FormatVersion; package migration converts earlier directories. docs/format.md specifies the files.
+// knows only MinFormatVersion and later; package migration converts earlier directories. docs/format.md specifies the files.
 package nodestate
 
 import (
@@ -19,7 +19,14 @@ import (
 )
 
 // FormatVersion is the version of a member's directory. A release that changes any stored byte raises it.
-const FormatVersion = 3
+const FormatVersion = 4
+
+// MinFormatVersion is the earliest version that Open reads. It lacks only optional fields, and the first write raises it.
+const MinFormatVersion = 3
+
+func isReadableVersion(version int) bool {
+	return version >= MinFormatVersion && version <= FormatVersion
+}
 
 var (
 	// ErrOtherNode reports a directory of another node or role. The process must exit with code 2.
@@ -63,7 +70,9 @@ type Directory struct {
 	migrate func() error
 	// isIdentitySaved is false while the identity file is absent or damaged.
 	isIdentitySaved bool
-	stored          atomic.Pointer[Snapshot]
+	// continuity is that of the stored consensus.State, and initialContinuity its value at the time of Open.
+	continuity, initialContinuity consensus.Continuity
+	stored                        atomic.Pointer[Snapshot]
 }
 
 // Snapshot is the durable content of a Directory.
@@ -75,6 +84,7 @@ type Snapshot struct {
 	Consensus consensus.State
 	// Committed is a watermark that this member has seen committed. Only stores have one.
 	Committed chain.Sequence `json:",omitempty"`
+	Origin    Origin         `json:",omitzero"`
 	// WriteCount selects the slots of the record file. It is 0 if that file has no intact slot.
 	WriteCount uint64
 }
@@ -135,7 +145,9 @@ func Open(fileSystem vfs.FS, path string, owner Owner) (*Directory, error) {
 		return nil, err
 	}
 	identity, err := ReadIdentity(fileSystem, path)
-	d.isIdentitySaved = err == nil && (identity.Chain != nil || snapshot.Chain == nil)
+	d.isIdentitySaved = err == nil && identity.FormatVersion == FormatVersion && (identity.Chain != nil || snapshot.Chain == nil)
+	d.initialContinuity = assessContinuity(fileSystem, path, &snapshot)
+	d.continuity = d.initialContinuity
 	d.stored.Store(&snapshot)
 	return d, nil
 }
@@ -144,6 +156,8 @@ func Open(fileSystem vfs.FS, path string, owner Owner) (*Directory, error) {
 // Each write calls migrate until it has succeeded.
 func OpenUnmigrated(fileSystem vfs.FS, path string, snapshot Snapshot, migrate func() error) *Directory {
 	d := &Directory{fileSystem: fileSystem, path: path, owner: snapshot.Owner, migrate: migrate, isIdentitySaved: true}
+	d.initialContinuity = assessContinuity(fileSystem, path, &snapshot)
+	d.continuity = d.initialContinuity
 	d.stored.Store(&snapshot)
 	return d
 }
@@ -157,10 +171,14 @@ func (d *Directory) ListDamage() []error { return d.damage }
 // GetSnapshot returns the durable content. It never waits for the disk.
 func (d *Directory) GetSnapshot() Snapshot { return *d.stored.Load() }
 
+// GetContinuity returns consensus.Options.Continuity for the content that Open has read.
+func (d *Directory) GetContinuity() consensus.Continuity { return d.initialContinuity }
+
 // SaveState is consensus.Options.Save.
 func (d *Directory) SaveState(state consensus.State) error {
 	return d.update(func(next *Snapshot) bool {
 		next.Consensus = state
+		next.Origin.Continuity = consensus.ContinuityMount
 		return true // An equal state may have been read from pages that were never synced.
 	})
 }
@@ -199,6 +217,8 @@ func (d *Directory) update(change func(*Snapshot) (isChanged bool)) error {
 		d.migrate = nil
 	}
 	next := d.GetSnapshot()
+	// Another write than that of a State must not make a copy pass for the original.
+	next.Origin.Continuity = d.continuity
 	isChanged := change(&next)
 	var identityError error
 	if !d.isIdentitySaved {
@@ -213,9 +233,11 @@ func (d *Directory) update(change func(*Snapshot) (isChanged bool)) error {
 		return identityError
 	}
 	next.WriteCount++
+	next.Origin = readOrigin(d.fileSystem, d.path, next.Origin.Continuity)
 	if err := WriteRecord(d.fileSystem, d.path, next); err != nil {
 		return err
 	}
+	d.continuity = next.Origin.Continuity
 	d.stored.Store(&next)
 	return nil
 }

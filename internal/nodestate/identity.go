@@ -41,7 +41,7 @@ func ReadIdentity(fileSystem vfs.FS, directory string) (Identity, error) {
 	body, _, hasChecksum := bytes.Cut(content, []byte(checksumPrefix))
 	isIntact := bytes.Equal(content, appendChecksum(body))
 	// A wrong checksum makes the version meaningless. Other versions may have no checksum, and other types in their fields.
-	hasOtherVersion := identity.FormatVersion != 0 && identity.FormatVersion != FormatVersion
+	hasOtherVersion := identity.FormatVersion != 0 && !isReadableVersion(identity.FormatVersion)
 	if hasOtherVersion && isIntact == hasChecksum {
 		return Identity{}, fmt.Errorf("%s: %w %d, expected %d", path, ErrUnknownVersion, identity.FormatVersion, FormatVersion)
 	}

@@ -73,7 +73,7 @@ func readRecord(fileSystem vfs.FS, directory string) (newest Snapshot, _ error) 
 	for _, payload := range payloads {
 		var decoded recordPayload
 		err := json.Unmarshal(payload, &decoded)
-		if decoded.FormatVersion != FormatVersion {
+		if !isReadableVersion(decoded.FormatVersion) {
 			err = fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, decoded.FormatVersion, FormatVersion)
 		}
 		if err != nil {

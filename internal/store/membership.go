@@ -23,6 +23,25 @@ type GroupMember interface {
 	GetStatus() (consensus.Status, <-chan struct{})
 }
 
+// reportingGroup is the reader's view of the consensus. It returns no record whose watermark is withheld.
+type reportingGroup struct{ GroupMember }
+
+// Read waits for the end of a recovery, as it does for a quorum.
+func (g reportingGroup) Read(ctx context.Context) (*protocol.Record, error) {
+	for {
+		_, changed := g.GetStatus()
+		record, err := g.GroupMember.Read(ctx)
+		if err != nil || !record.IsWatermarkWithheld() {
+			return record, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%s: %w", protocol.WithheldCause, context.Cause(ctx))
+		}
+	}
+}
+
 // membership is a store's part in the consensus. It is safe for concurrent use.
 type membership struct {
 	GroupMember
@@ -41,7 +60,8 @@ func newMembership(options *Options, directory *nodestate.Directory, logger *slo
 	memberOptions := consensus.Options{
 		NodeID: options.NodeID, Role: consensus.RoleStore, Name: options.Name, Address: options.Address, Zone: options.Zone,
 		Coordinators: options.Coordinators, Credentials: options.Credentials, Logger: logger,
-		State: directory.GetSnapshot().Consensus, Save: m.saveState,
+		State: directory.GetSnapshot().Consensus, Continuity: directory.GetContinuity(), Committed: directory.GetSnapshot().Committed,
+		Save: m.saveState,
 	}
 	if options.NewMember != nil {
 		m.GroupMember = options.NewMember(memberOptions)

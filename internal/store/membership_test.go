@@ -69,7 +69,7 @@ func testUnusableDirectoriesAreRefusedUntouched(t *testing.T) {
 	requireRefusal(other, nodestate.ErrOtherNode)
 	require.NoError(t, fileSystem.Remove("/store/identity.json")) // The record names the node too.
 	requireRefusal(other, nodestate.ErrOtherNode)
-	require.NoError(t, vfs.WriteFile(fileSystem, "/store/identity.json", []byte(`{"format_version": 4, "chain": 1}`)))
+	require.NoError(t, vfs.WriteFile(fileSystem, "/store/identity.json", []byte(`{"format_version": 99, "chain": 1}`)))
 	requireRefusal(s.options, nodestate.ErrUnknownVersion)
 }
 

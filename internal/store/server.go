@@ -127,7 +127,7 @@ func (s *server) openDigests() (err error) {
 func (s *server) newReader(leader *transport.LeaderClient) *reader.Reader {
 	options := &s.options
 	return reader.New(reader.Options{
-		NodeID: options.NodeID, Name: options.Name, Credentials: options.Credentials, Leader: leader, Group: s.member.GroupMember,
+		NodeID: options.NodeID, Name: options.Name, Credentials: options.Credentials, Leader: leader, Group: reportingGroup{s.member},
 		FS: options.FS, Directory: options.Directory, State: s.directory, Digests: s.digests,
 		PeerMemoryBytes: options.RequestMemoryBytes, CacheBytes: options.CacheBytes, TakeCredit: s.credits.TakePriorityCredit,
 		CheckCache: func(ctx context.Context, sink io.Writer) error { return s.buckets.Cache.Scrub(ctx, sink) },

@@ -46,7 +46,7 @@ func (d *Directory) readLayout() error {
 	isPresent := err == nil
 	var layout Layout
 	err = json.Unmarshal(content, &layout)
-	isEarlier := layout.Checksum == "" && layout.NodeID == "" && layout.FormatVersion < nodestate.FormatVersion
+	isEarlier := layout.Checksum == "" && layout.NodeID == "" && layout.FormatVersion < nodestate.MinFormatVersion
 	switch {
 	case layout.FormatVersion > nodestate.FormatVersion && !layout.hasDamagedVersion():
 		return fmt.Errorf("format version is %d, but this binary reads versions 1 to %d", layout.FormatVersion, nodestate.FormatVersion)
@@ -67,8 +67,12 @@ func (d *Directory) readLayout() error {
 
 // hasDamagedVersion reports whether l is intact apart from its version.
 func (l Layout) hasDamagedVersion() bool {
-	l.FormatVersion = nodestate.FormatVersion
-	return l.Checksum == l.computeChecksum()
+	for l.FormatVersion = nodestate.MinFormatVersion; l.FormatVersion <= nodestate.FormatVersion; l.FormatVersion++ {
+		if l.Checksum == l.computeChecksum() {
+			return true
+		}
+	}
+	return false
 }
 
 // writeLayout durably replaces the layout file, unless it has that content.

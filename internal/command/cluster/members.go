@@ -31,6 +31,7 @@ func RemoveLostMembers(ctx context.Context, credentials *transport.Credentials, 
 		return fmt.Errorf("%d members may have a majority of the votes. If they still run, they report another watermark than the others. "+
 			"Make sure that they are stopped, and repeat the command with --unsafe", len(names))
 	}
+	var removedNames []string
 	for _, name := range names {
 		reply, err := DeclareLost(ctx, credentials, addresses, protocol.RemoveLostRequest{Name: name, IsUnsafe: isUnsafe})
 		if err != nil {
@@ -40,19 +41,27 @@ func RemoveLostMembers(ctx context.Context, credentials *transport.Credentials, 
 		if reply.HasQuorum && !reply.IsStore && !isCoordinator && !slices.Contains(addresses, name) {
 			return fmt.Errorf("%.100q is no member, expected the name of a store, or the name or address of a coordinator", name)
 		}
+		if reply.HasQuorum || !reply.HasSuccessor {
+			removedNames = append(removedNames, name)
+		}
 	}
 	leader := transport.NewLeaderClient(credentials, addresses)
 	defer leader.Close()
-	status, err := waitForStatus(ctx, leader)
+	return completeRemoval(ctx, leader, removedNames)
+}
+
+// completeRemoval waits for a quorum, and removes the stores with one of names that no cold start has removed.
+func completeRemoval(ctx context.Context, leader *transport.LeaderClient, names []string) error {
+	members, err := waitForMembers(ctx, leader)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRemovalPending, err)
 	}
-	for _, coordinator := range status.Coordinators {
+	for _, coordinator := range members.Coordinators {
 		if coordinator.Connected && slices.Contains(names, coordinator.Name) {
 			return fmt.Errorf("%s is connected, so it is not lost; stop it to remove it", coordinator.Name)
 		}
 	}
-	for _, store := range status.Stores {
+	for _, store := range members.Stores {
 		if store.Waiting || !slices.Contains(names, store.Name) {
 			continue
 		}
@@ -71,20 +80,20 @@ func RemoveLostMembers(ctx context.Context, credentials *transport.Credentials, 
 	return nil
 }
 
-// waitForStatus returns the first status within coldStartTimeout, or else the last cause for which it was withheld.
-func waitForStatus(ctx context.Context, leader *transport.LeaderClient) (status *protocol.Status, cause error) {
+// waitForMembers returns the first list within coldStartTimeout, or else the last cause for which it was withheld.
+func waitForMembers(ctx context.Context, leader *transport.LeaderClient) (members *protocol.MemberList, cause error) {
 	ctx, cancel := context.WithTimeout(ctx, coldStartTimeout)
 	defer cancel()
 	wait.Retry(ctx, wait.Constant(maxPollInterval), func() bool {
 		var err error
-		status, err = transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
+		members, err = transport.CallLeader[protocol.Empty, protocol.MemberList](ctx, leader, protocol.ListMembersProcedure, &protocol.Empty{})
 		isCutShort := err != nil && ctx.Err() != nil
 		if !isCutShort || cause == nil {
 			cause = err
 		}
 		return err == nil
 	})
-	return status, cause
+	return members, cause
 }
 
 // DeclareLost tells every coordinator, since any may lead the cold start, that a member is lost.

@@ -14,8 +14,8 @@ import (
 // removalAnswer is what one stub coordinator answers to a RemoveLostRequest. A nil reply is a refusal.
 type removalAnswer struct{ reply *protocol.RemoveLostReply }
 
-// removeAtStubs runs RemoveLostMembers against one coordinator for each of answers. The first leads, and reports status.
-func removeAtStubs(t *bubble.T, names string, status *protocol.Status, answers ...removalAnswer) error {
+// removeAtStubs runs RemoveLostMembers against one coordinator for each of answers. The first leads, and lists members.
+func removeAtStubs(t *bubble.T, names string, members *protocol.MemberList, answers ...removalAnswer) error {
 	credentials, err := transport.DeriveCredentials([]byte(strings.Repeat("ab", 32)))
 	if err != nil {
 		t.Fatal(err)
@@ -32,8 +32,8 @@ func removeAtStubs(t *bubble.T, names string, status *protocol.Status, answers .
 			})
 		if index == 0 {
 			transport.HandleAwaitLeadership(mux, func(context.Context) error { return nil })
-			transport.HandleCall(mux, protocol.GetStatusProcedure,
-				func(context.Context, *protocol.Empty) (*protocol.Status, error) { return status, nil })
+			transport.HandleCall(mux, protocol.ListMembersProcedure,
+				func(context.Context, *protocol.Empty) (*protocol.MemberList, error) { return members, nil })
 		}
 		listener := t.Listen()
 		addresses = append(addresses, listener.Addr().String())
@@ -46,8 +46,8 @@ func TestOutcomeOfARemovalAgreesWithTheNode(t *testing.T) {
 	refused := removalAnswer{}
 	accepted := removalAnswer{&protocol.RemoveLostReply{}}
 	running := removalAnswer{&protocol.RemoveLostReply{HasQuorum: true}}
-	status := &protocol.Status{
-		Leader: "coordinator-0", Stores: []protocol.StoreStatus{{Name: "store-0", Connected: true}},
+	members := &protocol.MemberList{
+		Stores: []protocol.StoreStatus{{Name: "store-0", Connected: true}},
 		Coordinators: []protocol.CoordinatorStatus{
 			{Name: "coordinator-0", Connected: true}, {Name: "coordinator-1", Connected: true}, {Name: "coordinator-2"},
 		},
@@ -66,7 +66,7 @@ func TestOutcomeOfARemovalAgreesWithTheNode(t *testing.T) {
 	} {
 		t.Run(description, func(t *testing.T) {
 			bubble.Run(t, func(t *bubble.T) {
-				err := removeAtStubs(t, test.names, status, test.answers...)
+				err := removeAtStubs(t, test.names, members, test.answers...)
 				if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 					t.Fatalf("expected the error %q, actual %v", test.expectedError, err)
 				}

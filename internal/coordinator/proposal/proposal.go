@@ -25,6 +25,9 @@ type Proposal struct {
 	Stitched  *chain.Watermark
 	Tail      protocol.Tail
 	Watermark *chain.Watermark
+	// EndedRecovery is a protocol.Record.RecoveryGeneration whose target the watermark has reached.
+	EndedRecovery      uint64
+	HasFollowedNetwork bool
 	// DrainedStores holds the draining stores whose segments have been moved.
 	DrainedStores []string
 	// ResumedStores holds the removed stores that are draining again, since they have the last copies of some ledgers.
@@ -40,6 +43,9 @@ func (p *Proposal) IsEmpty() bool {
 		return false
 	}
 	if p.Identity != nil || p.ReplicaCount > 0 {
+		return false
+	}
+	if p.EndedRecovery != 0 || p.HasFollowedNetwork {
 		return false
 	}
 	return len(p.DrainedStores)+len(p.ResumedStores)+len(p.ReplacedStores)+len(p.Groups) == 0
@@ -65,6 +71,11 @@ func (p *Proposal) ApplyTo(record *protocol.Record) error {
 	if p.Watermark != nil && p.Watermark.Ledger > record.Watermark.Ledger {
 		record.Watermark = *p.Watermark
 	}
+	// A later cold start needs a later target.
+	if p.EndedRecovery == record.RecoveryGeneration {
+		record.RecoveryGeneration = 0
+	}
+	record.HasFollowedNetwork = record.HasFollowedNetwork || p.HasFollowedNetwork
 	p.applyStoreChanges(record)
 	return nil
 }

@@ -161,9 +161,9 @@ func (s *Set) AddSettled(end chain.Watermark) {
 	}
 }
 
-// FindPreparedWatermark returns the highest settled end that most of the working stores can serve, and whose digests one
+// FindPreparedWatermark returns the highest settled end up to maxLedger that most of the working stores can serve, and whose digests one
 // of them has, or nil. A slow minority does not delay it, since a store fetches what it lacks from the others.
-func (s *Set) FindPreparedWatermark() *chain.Watermark {
+func (s *Set) FindPreparedWatermark(maxLedger chain.Sequence) *chain.Watermark {
 	var prepared []chain.Sequence
 	var digestedLedger chain.Sequence
 	for name, store := range s.members {
@@ -176,7 +176,7 @@ func (s *Set) FindPreparedWatermark() *chain.Watermark {
 		return nil
 	}
 	slices.Sort(prepared)
-	limit := min(prepared[(len(prepared)-1)/2], digestedLedger)
+	limit := min(prepared[(len(prepared)-1)/2], digestedLedger, maxLedger)
 	for _, end := range slices.Backward(s.settled) {
 		if end.Ledger <= limit {
 			return &end

@@ -55,6 +55,8 @@ type FS interface {
 	SyncDirectory(directory string) error
 	// GetFreeBytes returns the space that is available in directory.
 	GetFreeBytes(directory string) (uint64, error)
+	// GetOrigin returns the metadata that distinguishes the file at path from a copy.
+	GetOrigin(path string) (FileOrigin, error)
 	// Lock locks an existing directory without modifying it, until Close or the
 	// end of the process. It fails at once with ErrLocked.
 	Lock(directory string) (io.Closer, error)

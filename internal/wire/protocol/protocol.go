@@ -35,6 +35,7 @@ const (
 	StoreSessionProcedure  = "/ledgersync.Coordinator/RunStoreSession"  // stream: StoreReport, StoreCommand
 	GetWatermarkProcedure  = "/ledgersync.Coordinator/GetWatermark"     // Empty to WatermarkReply, linearizable
 	GetStatusProcedure     = "/ledgersync.Coordinator/GetStatus"        // Empty to Status, linearizable
+	ListMembersProcedure   = "/ledgersync.Coordinator/ListMembers"      // Empty to MemberList, linearizable
 	AdministerProcedure    = "/ledgersync.Coordinator/Administer"       // AdminRequest to AdminReply
 )
 
@@ -55,6 +56,14 @@ type RemoveLostReply struct {
 	HasQuorum bool
 	// IsStore is true if the record lists the name as a store.
 	IsStore bool
+	// HasSuccessor is true if another process has taken the name. Only the former process is lost, and the member stays.
+	HasSuccessor bool
+}
+
+// MemberList is the part of Status that has the members. It is durable, and is given even while the watermark is withheld.
+type MemberList struct {
+	Stores       []StoreStatus
+	Coordinators []CoordinatorStatus
 }
 
 // Empty is a request or reply without fields.

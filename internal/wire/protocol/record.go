@@ -19,6 +19,13 @@ type Record struct {
 	Leader Leader `json:",omitzero"`
 	// Watermark never decreases.
 	Watermark chain.Watermark
+	// RecoveryGeneration, unless it is 0, is that of a cold start that may have missed a higher watermark.
+	// The leader clears it once Watermark has reached a target that it has read since.
+	RecoveryGeneration uint64 `json:",omitempty"`
+	// MinWatermark is a watermark that an earlier generation may have reported.
+	MinWatermark chain.Sequence `json:",omitempty"`
+	// HasFollowedNetwork is true once the node has reached the tip of a network.
+	HasFollowedNetwork bool `json:",omitempty"`
 	// Stitched is the end of the ledgers whose content is settled. It becomes the watermark once the stores have marked their segments.
 	// After a cold start it may be below Watermark.
 	Stitched chain.Watermark `json:",omitzero"`
@@ -30,6 +37,21 @@ type Record struct {
 	// Groups holds the replica groups to which segments move. It only spares a new leader moves, and is empty if it does not fit.
 	Groups   []RecordedGroup `json:",omitempty"`
 	Settings NodeSettings    `json:",omitzero"`
+}
+
+// WithheldCause tells an operator why Record.IsWatermarkWithheld is true.
+const WithheldCause = "the watermark is withheld until the node has caught up, since its cold start may have missed a higher one"
+
+// IsWatermarkWithheld reports whether Watermark may be below one that was reported. No reply may then depend on it.
+func (r *Record) IsWatermarkWithheld() bool {
+	return r.RecoveryGeneration != 0 || r.Watermark.Ledger < r.MinWatermark
+}
+
+// RaiseMinWatermark withholds Watermark while it is below ledger.
+func (r *Record) RaiseMinWatermark(ledger chain.Sequence) {
+	if ledger > r.Watermark.Ledger {
+		r.MinWatermark = max(r.MinWatermark, ledger)
+	}
 }
 
 // Tail describes the stitched ledgers after the last completed aligned range, which have no receipt yet.

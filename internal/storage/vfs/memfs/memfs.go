@@ -11,10 +11,12 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"ledgersync/internal/storage/vfs"
 )
@@ -30,6 +32,7 @@ type inode struct {
 	isShared bool
 	// dirtyStart and dirtyEnd bound the changes since the last sync.
 	dirtyStart, dirtyEnd int64
+	birthTime            time.Time
 }
 
 // sync shares the array of a file that grows. A file that is overwritten in place keeps two, so that no sync copies all of it.
@@ -70,6 +73,7 @@ type disk struct {
 	writeLimit    int // negative: unlimited
 	powerLost     bool
 	openFileCount int
+	rebootCount   int
 }
 
 // New returns an empty file system.
@@ -89,6 +93,7 @@ func (m *FS) Copy(directory, newDirectory string) *FS {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	next := New()
+	now := time.Now()
 	_ = next.MkdirAll(newDirectory) // It has no fault.
 	for path := range m.directories {
 		if suffix, isWithin := strings.CutPrefix(path, directory+"/"); isWithin {
@@ -98,7 +103,7 @@ func (m *FS) Copy(directory, newDirectory string) *FS {
 	for path, node := range m.files {
 		if suffix, isWithin := strings.CutPrefix(path, directory+"/"); isWithin {
 			content := slices.Clone(node.content)
-			next.files[filepath.Join(newDirectory, suffix)] = &inode{content: content, durableContent: content, isShared: true}
+			next.files[filepath.Join(newDirectory, suffix)] = &inode{content: content, durableContent: content, isShared: true, birthTime: now}
 		}
 	}
 	next.durableFiles = maps.Clone(next.files)
@@ -155,6 +160,7 @@ func (m *FS) Reboot(random *rand.Rand) *FS {
 	m.powerLost = true
 	next := New()
 	next.directories, next.capacityBytes = maps.Clone(m.directories), m.capacityBytes
+	next.rebootCount = m.rebootCount + 1
 	paths := slices.AppendSeq(slices.Collect(maps.Keys(m.files)), maps.Keys(m.durableFiles))
 	slices.Sort(paths)
 	for _, path := range slices.Compact(paths) {
@@ -170,7 +176,7 @@ func (m *FS) Reboot(random *rand.Rand) *FS {
 			prefix := node.content[:random.IntN(len(node.content)+1)]
 			content = append(slices.Clone(prefix), content[min(len(prefix), len(content)):]...)
 		}
-		next.files[path] = &inode{content: content, durableContent: slices.Clone(content)}
+		next.files[path] = &inode{content: content, durableContent: slices.Clone(content), birthTime: node.birthTime}
 	}
 	next.durableFiles = maps.Clone(next.files)
 	return next
@@ -217,7 +223,7 @@ func (m *FS) openFile(path string, writable, truncate bool) (opened vfs.File, er
 			if !writable || !m.directories[filepath.Dir(path)] {
 				return fs.ErrNotExist
 			}
-			node = &inode{}
+			node = &inode{birthTime: time.Now()}
 			m.files[path] = node
 		}
 		if truncate {
@@ -317,6 +323,19 @@ func (m *FS) GetFreeBytes(directory string) (freeBytes uint64, err error) {
 		return nil
 	})
 	return freeBytes, err
+}
+
+// GetOrigin implements vfs.FS. It tracks no ChangeTime.
+func (m *FS) GetOrigin(path string) (origin vfs.FileOrigin, err error) {
+	err = m.run("statx", path, false, func() error {
+		node := m.files[filepath.Clean(path)]
+		if node == nil {
+			return fs.ErrNotExist
+		}
+		origin = vfs.FileOrigin{FileID: strconv.FormatInt(node.birthTime.UnixNano(), 10), MountID: strconv.Itoa(m.rebootCount)}
+		return nil
+	})
+	return origin, err
 }
 
 type lock struct {
