@@ -271,7 +271,7 @@ func (c *Closer) getSnapshot() (*chain.Snapshot, error) {
 			snapshot.Release()
 			return nil, err
 		}
-		snapshot.NewBuckets = append(snapshot.NewBuckets, buckets...)
+		snapshot.AddBuckets(buckets)
 		published.HotArchive = new(bucketlist.ConvertLevels(&levels))
 		for index := range published.HotArchive {
 			published.HotArchive[index].Next = archive.Next{}

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -167,11 +166,7 @@ func (s *state) getSnapshot(passphrase string) (*chain.Snapshot, error) {
 		for index, level := range levels {
 			published.HotArchive[index] = archive.Level{Curr: level.Curr, Snap: level.Snap}
 		}
-		snapshot.NewBuckets = append(snapshot.NewBuckets, newBuckets...)
-		slices.SortFunc(snapshot.NewBuckets, func(a, b chain.Bucket) int {
-			first, second := a.Hash(), b.Hash()
-			return bytes.Compare(first[:], second[:])
-		})
+		snapshot.AddBuckets(newBuckets)
 	}
 	snapshot.State = published.Encode()
 	return snapshot, nil

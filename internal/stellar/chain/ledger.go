@@ -1,6 +1,10 @@
 package chain
 
-import "io"
+import (
+	"bytes"
+	"io"
+	"slices"
+)
 
 // Ledger is one ledger in canonical XDR, without record marks. The byte slices
 // are immutable. As engine input it has no Results and no Meta.
@@ -55,6 +59,15 @@ type Snapshot struct {
 	// NewBuckets holds each non-empty bucket that State references and the
 	// previous checkpoint's state does not, once, in ascending hash order.
 	NewBuckets []Bucket
+}
+
+// AddBuckets adds the new buckets of another list to s.NewBuckets, and keeps its order.
+func (s *Snapshot) AddBuckets(buckets []Bucket) {
+	s.NewBuckets = append(s.NewBuckets, buckets...)
+	slices.SortFunc(s.NewBuckets, func(a, b Bucket) int {
+		first, second := a.Hash(), b.Hash()
+		return bytes.Compare(first[:], second[:])
+	})
 }
 
 // Release releases every bucket of s. A nil s is allowed.
