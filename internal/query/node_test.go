@@ -130,7 +130,7 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 		reply.State, reply.Target = protocol.StateSynced, options.watermark
 		reply.Watermark = chain.Watermark{Ledger: options.watermark, CloseTime: node.getCloseTime(t, options.watermark)}
 	}
-	node.leaderReply.Store(reply)
+	node.leaderReply.Store(&protocol.WatermarkReply{State: protocol.StateStarting})
 
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
 	require.NoError(t, err)
@@ -175,6 +175,7 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 		require.NoError(t, uploader.UploadSegment(t.Context(), storeListener.Addr().String(), bytes.NewReader(content), int64(len(content)), nil))
 	}
 	testutil.WaitUntil(t, "the store reports a segment", node.hasReceipt.Load)
+	node.leaderReply.Store(reply) // As in a sync, the watermark follows the uploads.
 
 	var served query.Backend = backend
 	if options.wrapBackend != nil {
