@@ -41,7 +41,9 @@ func TestStatusWaitOutlastsAnOutageAndNeedsEveryReplica(t *testing.T) {
 		t.Cleanup(server.Close)
 		return server.URL
 	}
-	node := startNode(nil, &protocol.Status{State: protocol.StateSyncing}, nil, underReplicated, &protocol.Status{State: protocol.StateSynced, Watermark: 777})
+	atRisk := &protocol.Status{State: protocol.StateSynced, RestartRisks: []string{"without zone a, only 1 of the 3 voters would still work"}}
+	synced := &protocol.Status{State: protocol.StateSynced, Watermark: 777}
+	node := startNode(nil, &protocol.Status{State: protocol.StateSyncing}, nil, underReplicated, atRisk, synced)
 	startCommand(t, "status", "--wait", "--node", node).requireExit(t, exitSuccess, "777")
 	startCommand(t, "status", "--wait", "--timeout", "3s", "--node", startNode(underReplicated)).requireExit(t, exitFailure, "timeout after 3s: 3 segments have fewer than 2 replicas")
 	startCommand(t, "status", "--wait", "--timeout", "3s", "--node", startNode(nil)).requireExit(t, exitFailure, "timeout after 3s", "503")

@@ -25,8 +25,6 @@ type Status struct {
 	Voters     []string
 	// RemovedVoters names the stores that Record has removed, but that have not given up their votes yet.
 	RemovedVoters []string
-	// VoterZones has the zone of each voter, in no order.
-	VoterZones []string
 	// Coordinators lists those that have a raft node.
 	Coordinators []protocol.Member
 	// Problems names processes of another node, and members that cannot write their record, as far as this process hears them.
@@ -50,9 +48,6 @@ func (m *machine) buildStatus() Status {
 	status.RaftTerm = state.Position.Term
 	status.Voters = formatMembers(listKeys(state.Voters))
 	status.RemovedVoters = state.listRemovedVoters()
-	for _, voter := range state.Voters {
-		status.VoterZones = append(status.VoterZones, voter.Zone)
-	}
 	for _, node := range slices.Concat(state.Voters, state.Learners) {
 		if node.Role == RoleCoordinator {
 			status.Coordinators = append(status.Coordinators, protocol.Member{Name: node.Name, Address: node.Address})

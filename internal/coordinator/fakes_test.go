@@ -67,6 +67,7 @@ type fakeStore struct {
 
 	isDiskFull, hasWriteFailure, isInventoryStuck bool
 	hasInitializationFailure                      bool
+	storedBytes, freeBytes                        uint64
 }
 
 func (n *testNode) newStore(name string) *fakeStore {
@@ -174,6 +175,7 @@ func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreRe
 			if s.hasRecordFailure {
 				report.Problems = []protocol.Problem{{Party: protocol.PartyLocalDisk, Message: s.hello.Name + " cannot write its record"}}
 			}
+			report.StoredBytes, report.FreeBytes = s.storedBytes, s.freeBytes
 			report.Disk.HasInitializationFailure = s.hasInitializationFailure
 		})
 		err = send(&report)

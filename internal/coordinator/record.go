@@ -35,6 +35,7 @@ func (l *leader) buildProposal() *proposal.Proposal {
 		p.Tail = proposal.BuildTail(l.prefix.Stitcher, floor.Ledger)
 	}
 	p.Groups = l.stores.PlanGroupChange(time.Now())
+	p.Absences = l.stores.PlanAbsences(time.Now())
 	if l.isWorking && l.areSettingsCommitted() {
 		p.ReplacedStores = l.stores.PlanReplacements()
 	}

@@ -37,8 +37,10 @@ func (l *leader) checkReachability(now time.Time) error {
 func (l *leader) describeShortage() string {
 	connectedCount, memberCount := l.stores.CountConnected(), l.stores.CountMembers()
 	// An absent store matters if new segments cannot get their replicas, or if it may hold the only copies of stitched ones.
-	needsStores := connectedCount < l.nodeSettings.Replicas || !l.prefix.IsAvailable()
-	if needsStores && connectedCount < memberCount {
+	// Once it is lost, this leader replays those, and a resignation would only interrupt that.
+	lacksReplicas := connectedCount < min(l.nodeSettings.Replicas, memberCount)
+	awaitsCopies := !l.prefix.IsAvailable() && l.stores.CountAwaited() > 0
+	if lacksReplicas || awaitsCopies {
 		return fmt.Sprintf("only %d of the %d stores have reached this leader", connectedCount, memberCount)
 	}
 	needsWorker := l.network != nil || l.condition.HasWork

@@ -12,7 +12,7 @@ import (
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/nodesettings"
-	"ledgersync/internal/coordinator/placement"
+	"ledgersync/internal/coordinator/survival"
 	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/buildinfo"
@@ -156,7 +156,7 @@ func (l *leader) buildStatus() *protocol.Status {
 	status.SettingsDifferences = nodesettings.ListDifferences(&l.nodeSettings, l.options.getConfiguration())
 	memberStatus, _ := l.member.GetStatus()
 	status.Voters = append([]string{}, memberStatus.Voters...)
-	l.addZoneStatus(status, memberStatus.VoterZones)
+	l.addSurvivalStatus(now, status)
 	if !l.tip.AnswerTime.IsZero() {
 		status.TipEvidenceAgeSeconds = new(now.Sub(l.tip.AnswerTime).Seconds())
 	}
@@ -220,22 +220,25 @@ func (l *leader) listProvenance(limit int) []chain.Provenance {
 	return l.prefix.ListProvenance(l.reported.Ledger, limit, defaultMethod)
 }
 
-// addZoneStatus sets the fields Zones and Placement of status from its stores and coordinators.
-func (l *leader) addZoneStatus(status *protocol.Status, voterZones []string) {
+// addSurvivalStatus sets the fields Zones, RestartRisks and Placement of status, which has its voters and coordinators.
+func (l *leader) addSurvivalStatus(now time.Time, status *protocol.Status) {
 	counts := l.prefix.Table.CountPlacement()
 	status.Placement = protocol.PlacementStatus{
 		Groups: len(l.prefix.Table.GetHomeGroups()), SegmentsMisplaced: counts.MisplacedCount, SegmentsSharingZone: counts.SharingZoneCount,
 	}
-	status.Zones = placement.ListZones(status, voterZones, counts.ConfinedCounts)
-	// A listed voter may be the process that has just been restarted, and a change of the voters needs the previous ones too.
-	l.replicas.SetVoters(time.Now(), status.Voters)
-	if time.Since(l.replicas.ChangeTime) < timers.FailoverDelay {
-		for index := range status.Zones {
-			zone := &status.Zones[index]
-			zone.Risks = append(zone.Risks, "the members or the voters have just changed, and the votes may still move")
-			zone.SurvivesLoss = false
-		}
+	l.replicas.SetVoters(now, status.Voters)
+	node := survival.Node{
+		Members: l.stores.ListMembers(), Voters: status.Voters, Replicas: status.Replicas, ConfinedCounts: counts.ConfinedCounts,
+		HasJustChanged: now.Sub(l.replicas.ChangeTime) < timers.FailoverDelay,
 	}
+	for _, coordinator := range status.Coordinators {
+		node.Members = append(node.Members, survival.Member{
+			Role: consensus.RoleCoordinator, Name: coordinator.Name, Zone: coordinator.Zone, IsConnected: coordinator.Connected,
+			CanVote: coordinator.Connected && !l.replicas.HasFailure(coordinator.Name),
+		})
+	}
+	status.Zones = node.ListZones()
+	status.RestartRisks = node.ListRestartRisks()
 }
 
 // addCloneStatus completes status while a clone runs.

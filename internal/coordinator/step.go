@@ -42,6 +42,7 @@ func (l *leader) step(now time.Time) error {
 	l.updateSettings(now)
 	if l.isWorking && l.hasIdentity() {
 		l.prefix.Table.KeepSurplus(!l.areSettingsCommitted())
+		l.prefix.Table.SetExpectsLedgers(l.network != nil || l.reported.Ledger < l.getTarget())
 		l.stores.ExecuteRepairs(now, l.listUploads(now), l.workers.IsScheduling && !l.condition.HasWork)
 		if err := l.scheduleWorkers(now); err != nil {
 			return err

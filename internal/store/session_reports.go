@@ -173,6 +173,8 @@ func (s *session) addDiskCondition(report *protocol.StoreReport, segments *segme
 	_, storedBytes := segments.GetUsage()
 	report.FreeBytes = space.FreeBytes
 	report.StoredBytes = uint64(storedBytes)
+	report.RequiredBytes = segments.Disk.ComputeRequiredBytes(0)
+	report.CacheBytes = uint64(s.buckets.Cache.GetSizeBytes())
 	report.Disk.HasWriteFailure = segments.Disk.HasWriteFailure()
 	if space.FullError != nil {
 		s.addDiskProblem(report, space.FullSince, space.FullError.Error())

@@ -115,7 +115,8 @@ func testVerificationFindsUnreadDamage(t *testing.T) {
 	source := newChain(t, 2)
 	s := startStitchedStore(t, source, ranges...)
 	flipBit(t, s.options.FS, s.listFiles("segments")[0], 100)
-	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Reads: protocol.ReadRequests{Verify: listSegmentIDs(t, source, ranges...)}}})
+	reads := protocol.ReadRequests{Verify: listSegmentIDs(t, source, ranges...)}
+	s.send(&protocol.StoreCommand{Requests: protocol.StoreRequests{Reads: reads}})
 	for _, result := range s.waitForView("both are verified", func(view *sessionView) bool { return len(view.verified) == 2 }).verified {
 		if result.IsIntact != (result.Segment.Range == ranges[1]) {
 			t.Errorf("expected only segment %s to be intact, actual %+v", ranges[1], result)

@@ -70,7 +70,7 @@ func (s *Store) canReceiveMoves() bool {
 func (p *planner) updateReceivers() {
 	var storedBytes, fullCount uint64
 	for _, store := range p.stores {
-		isReceiver := store.canReceiveMoves()
+		isReceiver := store.canReceiveMoves() && p.GetAvailableBytes(store) > 0
 		if isReceiver && !store.isReceiver {
 			p.unsettled.AddRange(0, uint64(len(p.ranges)))
 		}
@@ -169,7 +169,7 @@ func (p *planner) planMove(index int, segment *Segment) (isMoving bool) {
 	if segment.isPlaced() || !p.mayMove(segment) {
 		return false
 	}
-	p.assignGroup(segment, isReceiver)
+	p.assignGroup(segment, func(store *Store) bool { return store.isReceiver && p.hasSpaceFor(store, segment) })
 	if segment.group == nil || segment.isPlaced() {
 		return false
 	}
@@ -322,7 +322,7 @@ func (p *planner) moveSegment(index int, segment *Segment, targets []*group) {
 		copyCount := 0
 		isFree := target.canJoin(segment, func(store *Store) bool {
 			copyCount += len(store.copies)
-			return p.hasMoveSlot(copyCount) && p.hasSpareSpace(store)
+			return p.hasMoveSlot(copyCount) && p.hasSpareSpace(store) && p.hasSpaceFor(store, segment)
 		})
 		isEligible := isFree && p.isWorthMoving(segment.group, target, float64(segment.load))
 		if isEligible && (best == nil || p.computeExcess(target) < p.computeExcess(best)) {

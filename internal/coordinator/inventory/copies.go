@@ -40,12 +40,10 @@ func (f copyFailures) isBackingOff(now time.Time) bool {
 	return f.count > 0 && now.Sub(f.lastTime) < wait.ComputeBackoff(minCopyBackoff, maxCopyBackoff, f.count)
 }
 
-// selectTargets returns up to count writable stores that lack segment. It prefers those with the fewest failed copies, then those
+// selectTargets returns up to count stores that can receive segment. It prefers those with the fewest failed copies, then those
 // that are copying it, those in a zone without a copy, those with a fast disk, those of its group, and the emptiest.
 func (p *planner) selectTargets(segment *Segment, count int) []*Store {
-	targets := slices.DeleteFunc(slices.Clone(p.stores), func(store *Store) bool {
-		return !store.isWritable() || slices.Contains(segment.holders, store)
-	})
+	targets := slices.DeleteFunc(slices.Clone(p.stores), func(store *Store) bool { return !p.canReceive(store, segment) })
 	used := segment.listHolders((*Store).isRetained)
 	computeRank := func(store *Store) [6]float64 {
 		return [...]float64{
@@ -81,6 +79,7 @@ func (s *Store) canStartCopy(now time.Time, segment *Segment) bool {
 // startCopy asks store for segment. The holders take turns as the first source.
 func (p *planner) startCopy(store *Store, segment *Segment) Action {
 	store.copies[segment.Range] = time.Time{}
+	store.availableBytes -= segment.load
 	holders := segment.listHolders((*Store).isConnected)
 	slices.SortStableFunc(holders, func(a, b *Store) int {
 		return cmp.Or(cmp.Compare(rankLast(a.isSlowSource()), rankLast(b.isSlowSource())), cmp.Compare(a.lastSourceTurn, b.lastSourceTurn))

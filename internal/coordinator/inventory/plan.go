@@ -57,6 +57,7 @@ func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
 	cancellations := t.reviseCopies(now)
 	t.releaseVerificationSlots(now)
 	planner := planner{Table: t, now: now, watermark: watermark}
+	t.updateAvailableBytes()
 	planner.updateReceivers()
 	planner.isFinishingSync = !t.isSyncing && planner.lacksUnstitchedReplica()
 	if t.HasUnknownStore() {
@@ -127,6 +128,7 @@ func (p *planner) planRanges(first uint32, limit int) (next uint32) {
 
 // planRange reports whether the range needs no action until its segments or a store change.
 func (p *planner) planRange(index int) bool {
+	delete(p.waitingBytes, index)
 	superseded := p.deleteSuperseded(index)
 	settled := p.releaseDrained(index) && len(superseded) == 0
 	for _, segment := range slices.Clone(p.getSegments(index)) {
@@ -138,6 +140,7 @@ func (p *planner) planRange(index int) bool {
 		case counts.retained >= p.replicas, counts.readable == 0: // It needs no copy, or has no source for one.
 		case segment.Range.Last > p.reservedThrough && p.hasTarget(segment):
 			settled = false
+			p.recordWaitingBytes(index, segment, p.replicas-counts.retained)
 			if p.isUploaded(index, segment) {
 				p.planCopies(segment, p.replicas-counts.retained)
 			}
@@ -168,10 +171,11 @@ func (p *planner) hasTarget(segment *Segment) bool {
 }
 
 func (p *planner) planCopies(segment *Segment, missingCount int) {
-	if !slices.ContainsFunc(p.stores, func(store *Store) bool { return store.isWritable() && store.canStartCopy(p.now, segment) }) {
+	canReceive := func(store *Store) bool { return p.canReceive(store, segment) }
+	if !slices.ContainsFunc(p.stores, func(store *Store) bool { return canReceive(store) && store.canStartCopy(p.now, segment) }) {
 		return
 	}
-	p.assignGroup(segment, (*Store).isWritable)
+	p.assignGroup(segment, canReceive)
 	for _, store := range p.selectTargets(segment, missingCount) {
 		if store.canStartCopy(p.now, segment) {
 			p.copies = append(p.copies, p.startCopy(store, segment))

@@ -38,8 +38,8 @@ type Store struct {
 	Draining     bool
 	DiskFull     bool
 	SegmentCount int
-	// StoredBytes and FreeBytes are as last reported. The caller sets them.
-	StoredBytes, FreeBytes uint64
+	// These are as in the last protocol.StoreReport. The caller sets them.
+	StoredBytes, FreeBytes, RequiredBytes, CacheBytes uint64
 	// HasFailingDisk is true while its writes fail or block. The caller sets it.
 	HasFailingDisk bool
 	// HasSlowDisk is that of protocol.StoreInfo. The caller sets it.
@@ -69,6 +69,8 @@ type Store struct {
 	groups []*group
 	// isReceiver is true if segments may move to the store, as of the last Plan.
 	isReceiver bool
+	// availableBytes is what further copies may take, as of the last Plan.
+	availableBytes int64
 	// lastSourceTurn is the Table.sourceTurn at which it was last the first source of a copy.
 	lastSourceTurn uint64
 }
@@ -110,6 +112,10 @@ type Table struct {
 	fullCount int
 	load      int64
 	isSyncing bool
+	// expectsLedgers is that of SetExpectsLedgers.
+	expectsLedgers bool
+	// waitingBytes holds, by aligned range, the bytes of the missing copies that fit on no store.
+	waitingBytes map[int]int64
 
 	// home is planned for the stores that are expected to stay, and upload from it for those that are writable now.
 	home, upload groupPlan
@@ -142,7 +148,7 @@ func NewTable(size chain.SegmentSize, replicas int) *Table {
 	return &Table{
 		size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New(), uploading: roaring.New(),
 		underReplicated: roaring.New(), uncounted: roaring.New(), completed: roaring.New(), drainsToVerify: roaring.New(),
-		counts: placementCounts{confined: map[string]*roaring.Bitmap{}},
+		counts: placementCounts{confined: map[string]*roaring.Bitmap{}}, waitingBytes: map[int]int64{},
 	}
 }
 

@@ -34,7 +34,9 @@ type Proposal struct {
 	ResumedStores []string
 	// ReplacedStores holds the new value of protocol.StoreMember.IsReplaced by name.
 	ReplacedStores map[string]bool
-	Groups         []protocol.RecordedGroup
+	// Absences holds the new value of protocol.StoreMember.AbsentSince by name.
+	Absences map[string]int64
+	Groups   []protocol.RecordedGroup
 }
 
 // IsEmpty reports whether p changes nothing.
@@ -48,7 +50,7 @@ func (p *Proposal) IsEmpty() bool {
 	if p.EndedRecovery != 0 || p.HasFollowedNetwork {
 		return false
 	}
-	return len(p.DrainedStores)+len(p.ResumedStores)+len(p.ReplacedStores)+len(p.Groups) == 0
+	return len(p.DrainedStores)+len(p.ResumedStores)+len(p.ReplacedStores)+len(p.Absences)+len(p.Groups) == 0
 }
 
 // ApplyTo is idempotent, as consensus.Term.Update requires.
@@ -92,9 +94,14 @@ func (p *Proposal) applyStoreChanges(record *protocol.Record) {
 			record.Groups = nil
 		}
 	}
+	// An absence only shortens a wait, so it must not keep a large record from being committed.
+	hasSpace := len(p.Absences) > 0 && !isNearlyFull(record)
 	for index, store := range record.Stores {
 		if isReplaced, isChanged := p.ReplacedStores[store.Name]; isChanged {
 			record.Stores[index].IsReplaced = isReplaced
+		}
+		if absentSince, isChanged := p.Absences[store.Name]; isChanged && (hasSpace || absentSince == 0) {
+			record.Stores[index].AbsentSince = absentSince
 		}
 		// The drain may have been cancelled since.
 		if store.State == protocol.MemberDraining && slices.Contains(p.DrainedStores, store.Name) {

@@ -79,6 +79,12 @@ func (s *Set) UpdateFailure(name, failure string) {
 	}
 }
 
+// HasFailure reports whether the disk of the coordinator name has an error.
+func (s *Set) HasFailure(name string) bool {
+	_, hasFailure := s.failures[name]
+	return hasFailure
+}
+
 // ListProblems returns the errors of the coordinators' disks.
 func (s *Set) ListProblems() (problems []protocol.Problem) {
 	for _, name := range slices.Sorted(maps.Keys(s.failures)) {

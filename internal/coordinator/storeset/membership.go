@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/dustin/go-humanize"
 
 	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/coordinator/nodesettings"
 	"ledgersync/internal/coordinator/proposal"
+	"ledgersync/internal/coordinator/survival"
 	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -80,6 +82,11 @@ func (s *Set) PlanDrain(name string, replicaCount int, discardsLastCopies bool) 
 		next = protocol.MemberDraining
 		if err := s.CheckWritable(replicaCount, name); err != nil {
 			return nil, refuseChange("draining store %s would stop the watermark: without it, %v", name, err)
+		}
+		isLeaving := func(other survival.Member) bool { return other.Name == name || other.IsDraining }
+		if missingBytes := survival.ComputeMissingBytes(s.ListMembers(), isLeaving); missingBytes > 0 {
+			return nil, refuseChange("the other stores lack %s for the segments of store %s; add a store first, or enlarge their disks",
+				humanize.IBytes(uint64(missingBytes)), name)
 		}
 	} else if !discardsLastCopies {
 		if err := s.checkLastCopies(name); err != nil {

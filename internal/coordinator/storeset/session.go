@@ -156,6 +156,8 @@ func (s *Session) ApplyReport(now time.Time, report *protocol.StoreReport) {
 	s.Problems = report.Problems
 	store.FreeBytes = report.FreeBytes
 	store.StoredBytes = report.StoredBytes
+	store.RequiredBytes = report.RequiredBytes
+	store.CacheBytes = report.CacheBytes
 	store.disk = report.Disk
 	store.HasSlowDisk = report.Disk.IsSlow
 	store.HasFailingDisk = report.Disk.IsFailing()

@@ -18,14 +18,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-const (
-	// By default a store may be away for as long as a copy of its data would take, within these bounds.
-	// A restart then never costs more than it saves.
-	minStoreTimeout    = time.Minute
-	maxStoreTimeout    = time.Hour
-	copyBytesPerSecond = 100e6
-)
-
 // Set is the stores' sessions, and the members that they belong to.
 type Set struct {
 	prefix  *prefix.Prefix
@@ -84,7 +76,7 @@ func New(stitched *prefix.Prefix, sessionOutputs session.Outputs, record *protoc
 	}
 }
 
-// Start adds the record's members, whose absence counts from now.
+// Start adds the record's members, whose absence counts from now unless the record has its start.
 func (s *Set) Start(now time.Time) {
 	s.startTime = now
 	s.updateRoles(now)
@@ -203,6 +195,8 @@ func (s *Set) updateRoles(now time.Time) {
 			s.members[name] = store
 			if !isFirst { // No repair waits for the inventory of a store that has just been added.
 				s.prefix.Table.SetCondition(store.Store, inventory.Absent)
+			} else if recorded.AbsentSince != 0 {
+				store.absentSince = time.Unix(min(recorded.AbsentSince, now.Unix()), 0)
 			}
 		}
 		store.Address = cmp.Or(recorded.Address, store.Address)
@@ -229,31 +223,8 @@ func (s *Set) UpdateMembers(now time.Time, configuredTimeout time.Duration) {
 				session.Wake.Notify()
 			}
 		}
-		if store.Condition == inventory.Absent && now.Sub(store.absentSince) > timers.AbsenceDelay {
-			s.prefix.Table.MarkOverdue(store.Store)
-		}
-		if store.Condition == inventory.Connected || store.Condition == inventory.Lost {
-			continue
-		}
-		since := store.absentSince
-		if session.canSendInventory() && session.startTime.After(since) {
-			since = session.startTime // Its inventory may take as long again.
-		}
-		if timeout := cmp.Or(configuredTimeout, s.getDefaultTimeout(store)); now.Sub(since) > timeout {
-			s.prefix.Table.SetCondition(store.Store, inventory.Lost)
-			s.outputs.Logger.Warn("store is lost; its segments are copied or replayed", "store", name, "timeout", timeout)
-		}
+		s.updateAbsence(now, store, configuredTimeout)
 	}
-}
-
-func (s *Set) getDefaultTimeout(store *member) time.Duration {
-	storedBytes := store.StoredBytes
-	if store.Condition == inventory.Unknown {
-		for _, other := range s.members {
-			storedBytes = max(storedBytes, other.StoredBytes)
-		}
-	}
-	return min(max(time.Duration(float64(storedBytes)/copyBytesPerSecond)*time.Second, minStoreTimeout), maxStoreTimeout)
 }
 
 // IsSettled reports whether a new leader knows enough of the stores to work.

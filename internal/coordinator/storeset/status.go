@@ -4,7 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/dustin/go-humanize"
+
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/coordinator/survival"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -76,6 +81,7 @@ func (s *Set) ListProblems(replicaCount int) (problems []protocol.Problem) {
 			problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: session.startTime, Message: describeNeededStore(name)})
 		}
 	}
+	problems = append(problems, s.listSpaceProblems(lastLossTime)...)
 	if connectedCount < replicaCount {
 		problems = append(problems, protocol.Problem{
 			Party: protocol.PartyCluster, Time: lastLossTime,
@@ -89,6 +95,43 @@ func (s *Set) ListProblems(replicaCount int) (problems []protocol.Problem) {
 	return problems
 }
 
+// isWritable reports whether store accepts new segments.
+func (s *Set) isWritable(store *member) bool {
+	refusesWrites := store.DiskFull || store.disk.HasWriteFailure
+	return s.getSession(store.Name) != nil && !store.Draining && !refusesWrites
+}
+
+// ListMembers returns the stores as package survival judges them.
+func (s *Set) ListMembers() (members []survival.Member) {
+	for _, name := range slices.Sorted(maps.Keys(s.members)) {
+		store := s.members[name]
+		isConnected := s.getSession(name) != nil
+		members = append(members, survival.Member{
+			Role: consensus.RoleStore, Name: name, Zone: store.Zone, IsConnected: isConnected,
+			CanVote: isConnected && !store.HasFailingDisk, IsWritable: s.isWritable(store), IsDraining: store.Draining,
+			StoredBytes: int64(store.StoredBytes), AvailableBytes: s.prefix.Table.GetAvailableBytes(store.Store),
+		})
+	}
+	return members
+}
+
+// listSpaceProblems describes the copies that wait for disk space, if there are any.
+func (s *Set) listSpaceProblems(since time.Time) []protocol.Problem {
+	waitingBytes := s.prefix.Table.SumWaitingBytes()
+	if waitingBytes == 0 {
+		return nil
+	}
+	var names []string
+	for _, store := range s.ListMembers() {
+		if store.IsWritable && store.AvailableBytes < waitingBytes {
+			names = append(names, store.Name)
+		}
+	}
+	return []protocol.Problem{{Party: protocol.PartyCluster, Time: since, Message: fmt.Sprintf(
+		"%s of copies wait for disk space, since the stores %v keep the rest of theirs for new ledgers; add a store, or enlarge those disks",
+		humanize.IBytes(uint64(waitingBytes)), names)}}
+}
+
 // CheckWritable returns an error unless replicaCount stores other than excludedName accept new segments.
 func (s *Set) CheckWritable(replicaCount int, excludedName string) error {
 	var writableCount int
@@ -96,10 +139,10 @@ func (s *Set) CheckWritable(replicaCount int, excludedName string) error {
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		switch store := s.members[name]; {
 		case name == excludedName:
-		case s.getSession(name) == nil, store.Draining, store.DiskFull, store.disk.HasWriteFailure:
-			others = append(others, name)
-		default:
+		case s.isWritable(store):
 			writableCount++
+		default:
+			others = append(others, name)
 		}
 	}
 	if writableCount >= replicaCount {

@@ -95,6 +95,9 @@ type StoreMember struct {
 	State MemberState
 	// IsReplaced is true while the store is absent, and the others have all replicas without it. A cold start then stops waiting for it.
 	IsReplaced bool `json:",omitempty"`
+	// AbsentSince is when a leader last had the store's inventory, in Unix seconds, or 0 unless the store is absent. It only
+	// lets store_timeout continue under the next leader, so a wrong clock changes nothing but when a repair starts.
+	AbsentSince int64 `json:",omitempty"`
 }
 
 // FindStore returns the element of r.Stores with the given name, or nil.

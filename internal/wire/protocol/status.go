@@ -63,9 +63,11 @@ type Status struct {
 	// Voters names the members that vote on the record, as in "store s1" and "coordinator c2".
 	Voters []string `json:"voters"`
 	// Zones lists the zones of the stores and coordinators by name. It is empty if none has a --zone.
-	Zones     []ZoneStatus    `json:"zones"`
-	Placement PlacementStatus `json:"placement"`
-	Settings  SettingsStatus  `json:"settings"`
+	Zones []ZoneStatus `json:"zones"`
+	// RestartRisks says why stopping one store or zone now would interrupt queries, although a node of these members can avoid that.
+	RestartRisks []string        `json:"restart_risks"`
+	Placement    PlacementStatus `json:"placement"`
+	Settings     SettingsStatus  `json:"settings"`
 	// SettingsDifferences describes how the leader's configuration differs from the node's settings.
 	SettingsDifferences []string `json:"settings_differences"`
 }
@@ -76,7 +78,7 @@ type ZoneStatus struct {
 	Stores       int    `json:"stores"`
 	Coordinators int    `json:"coordinators"`
 	Voters       int    `json:"voters"`
-	// SurvivesLoss is true if the node would answer every query and advance its watermark without the zone.
+	// SurvivesLoss is true if the node would answer every query, advance its watermark and restore its copies without the zone.
 	SurvivesLoss bool `json:"survives_loss"`
 	// Risks says why it would not.
 	Risks []string `json:"risks"`

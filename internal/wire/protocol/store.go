@@ -37,7 +37,9 @@ type StoreReport struct {
 	Waits       StoreWaits
 	FreeBytes   uint64
 	StoredBytes uint64
-	Disk        DiskHealth `json:",omitzero"`
+	// RequiredBytes is the part of FreeBytes that the store's index and running writes need. CacheBytes is what it can free at once.
+	RequiredBytes, CacheBytes uint64
+	Disk                      DiskHealth `json:",omitzero"`
 	// Peers is in the first message, and sent again when it changes.
 	Peers    *PeerReport
 	Mirrors  []MirrorStats // of read-through fetches; sent when changed

@@ -1,0 +1,96 @@
+package survival
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/wire/protocol"
+)
+
+// newNode returns an intact node with a store and a coordinator in each of zones. Its members are s0, c0, s1 and so on.
+func newNode(zones ...string) *Node {
+	node := &Node{Replicas: 2}
+	for index, zone := range zones {
+		store := Member{Role: consensus.RoleStore, Name: fmt.Sprint("s", index), Zone: zone, IsConnected: true, CanVote: true}
+		coordinator := store
+		coordinator.Role = consensus.RoleCoordinator
+		coordinator.Name = fmt.Sprint("c", index)
+		store.IsWritable = true
+		store.StoredBytes = 100 << 20
+		store.AvailableBytes = 50 << 20
+		node.Members = append(node.Members, store, coordinator)
+		node.Voters = append(node.Voters, store.getLabel())
+	}
+	return node
+}
+
+func TestStatusNamesEachRiskOfAZoneLoss(t *testing.T) {
+	node := newNode("a", "a", "b", "b", "c")
+	node.Voters = node.Voters[:3]
+	node.ConfinedCounts = map[string]int{"a": 7}
+	node.Members[6].IsWritable = false
+	for _, index := range []int{5, 7, 8, 9} {
+		node.Members[index] = Member{Role: node.Members[index].Role, Zone: node.Members[index].Zone}
+	}
+	require.Equal(t, []protocol.ZoneStatus{
+		{Name: "a", Stores: 2, Coordinators: 2, Voters: 2, Risks: []string{
+			"only 1 of the 3 voters would still work", "no coordinator is connected in another zone",
+			"7 segments have no connected copy in another zone", "the other zones have 1 writable stores for 2 replicas",
+		}},
+		{Name: "b", Stores: 2, Voters: 1, Risks: []string{"the other zones lack 100 MiB to restore its copies"}},
+		{Name: "c", SurvivesLoss: true, Risks: []string{}},
+	}, node.ListZones())
+}
+
+func TestVoterThatCannotWriteSurvivesNothing(t *testing.T) {
+	node := newNode("a", "b", "c")
+	node.Members[4].CanVote = false
+	var actual []bool
+	for _, zone := range node.ListZones() {
+		actual = append(actual, zone.SurvivesLoss)
+	}
+	require.Equal(t, []bool{false, false, true}, actual)
+}
+
+func TestRestartRisksAreThoseThatTheMembersCanAvoid(t *testing.T) {
+	giveVoteToSecondZone := func(node *Node) { node.Voters[0] = "coordinator c1" }
+	confineCopies := func(node *Node) { node.ConfinedCounts = map[string]int{"a": 7} }
+	for name, test := range map[string]struct {
+		zones    []string
+		change   func(*Node)
+		expected []string
+	}{
+		"intact":                       {[]string{"a", "b", "c"}, func(*Node) {}, nil},
+		"intact, without zones":        {[]string{"", "", ""}, func(*Node) {}, nil},
+		"two zones":                    {[]string{"a", "a", "b"}, func(*Node) {}, nil},
+		"copies in the only zone":      {[]string{"a", "a", "a"}, confineCopies, nil},
+		"copies in one of two zones":   {[]string{"a", "a", "b"}, confineCopies, []string{"without zone a, 7 segments"}},
+		"a zone has yet to get a vote": {[]string{"a", "b", "c"}, giveVoteToSecondZone, []string{"without zone b, only 1 of the 3 voters"}},
+		"a new leader has yet to hear a zone": {[]string{"a", "b", "c"}, func(node *Node) {
+			giveVoteToSecondZone(node)
+			node.Members[0] = Member{Role: consensus.RoleStore, Name: "s0"}
+			node.Members[1] = Member{Role: consensus.RoleCoordinator, Name: "c0"}
+		}, []string{"without zone b, only 1 of the 3 voters"}},
+		"a voter without a zone is absent": {
+			[]string{"", "", ""}, func(node *Node) { node.Members[0].CanVote = false }, []string{"without store s1", "without store s2"},
+		},
+		"a change": {[]string{"a", "b", "c"}, func(node *Node) { node.HasJustChanged = true }, []string{changeRisk}},
+		"one replica": {[]string{"a", "b", "c"}, func(node *Node) {
+			giveVoteToSecondZone(node)
+			node.Replicas = 1
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := newNode(test.zones...)
+			test.change(node)
+			actual := node.ListRestartRisks()
+			require.Len(t, actual, len(test.expected))
+			for index, expected := range test.expected {
+				require.Contains(t, actual[index], expected)
+			}
+		})
+	}
+}

@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+func setDiskUsage(stores []*fakeStore, storedBytes, freeBytes uint64) {
+	for _, store := range stores {
+		store.update(func() { store.storedBytes, store.freeBytes = storedBytes, freeBytes })
+	}
+	time.Sleep(time.Second)
+}
+
+func TestDrainThatDoesNotFitIsRefused(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newReplicatedNode(t)
+		// The reserve for new ledgers is 5 MiB.
+		setDiskUsage(stores, 70<<20, 30<<20)
+		requireErrorText(t, n.drainStore("store-c"), "the other stores lack 20 MiB")
+		setDiskUsage(stores, 40<<20, 60<<20)
+		require.NoError(t, n.drainStore("store-c"))
+	})
+}
+
+func TestRepairWaitsForSpaceWhileTheWatermarkAdvances(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		setDiskUsage(stores, 97<<20, 3<<20)
+		upload(listReceipts(0, 0), stores[0], stores[2])
+		n.waitForWatermark(63)
+		n.changeSettings(protocol.SettingsChange{StoreTimeout: lateDuration})
+		n.stopStoresInTurn(stores[2])
+		n.waitForProblem(protocol.PartyCluster, "of copies wait for disk space, since the stores [store-a store-b]")
+		require.Zero(t, stores[1].countSegments())
+		upload(listReceipts(1, 1), stores[0])
+		n.waitForWatermark(127)
+		setDiskUsage(stores, 97<<20, 30<<20)
+		n.waitForStatus("the repair ends", func(status *protocol.Status) bool { return status.Progress.SegmentsUnderReplicated == 0 })
+	})
+}
+
+func TestStatusHasARestartRiskUntilTheVotersAreComplete(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 2)
+		upload(listReceipts(0, 0), stores...)
+		hasNoRisk := func(status *protocol.Status) bool { return status.Watermark == 63 && len(status.RestartRisks) == 0 }
+		n.waitForStatus("a store may be stopped", hasNoRisk)
+		n.stopStoresInTurn(stores[1])
+		time.Sleep(lateDuration)
+		require.Contains(t, n.requireWatermark(63).RestartRisks, "without store store-a, only 1 of the 3 voters would still work")
+		stores[1].start()
+		n.waitForStatus("a store may be stopped again", hasNoRisk)
+	})
+}
