@@ -125,7 +125,7 @@ func TestCurrentFormatHasAStoredNode(t *testing.T) {
 	directory := t.TempDir()
 	summary := startSync(t, directory, generatortest.Generate(t, 703, 0.5), "--exit-when-synced").requireExit(t, exitSuccess)
 	var errs []error
-	for _, transient := range []string{"logs", "buckets", "worker-0", "worker-1", "endpoints.json", config.SecretFileName} {
+	for _, transient := range []string{"logs", "buckets", "worker-0", "worker-1", "endpoints.json", "run-secret", config.SecretFileName} {
 		errs = append(errs, os.RemoveAll(filepath.Join(directory, transient)))
 	}
 	file, err := os.OpenFile(filepath.Join("testdata", name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)

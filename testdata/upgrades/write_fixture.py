@@ -47,7 +47,7 @@ def write_fixture() -> bool:
     write_cluster(flags, chain / "archive")
     output = Path(__file__).resolve().parents[2] / f"internal/migration/testdata/{RELEASE}.tar.zst"
     require(not output.exists(), f"{output} exists")
-    patterns = ("logs", "buckets", "worker-*", "endpoints.json", "secret", "config", "peer.*", "*.tmp", "*.log")
+    patterns = ("logs", "buckets", "worker-*", "endpoints.json", "secret", "run-secret", "config", "peer.*", "*.tmp", "*.log")
     excluded = [f"--exclude={pattern}" for pattern in patterns]
     names = [name for name in ("node", "cluster", "backup") if (WORK_DIRECTORY / name).exists()]
     subprocess.run(["tar", "-C", WORK_DIRECTORY, "-I", "zstd -19 --long=27", "--owner=0", "--group=0", *excluded, "-cf", output, *names], check=True)

@@ -225,7 +225,7 @@ func (c *Cluster) prepare() error {
 	if err := c.directory.prepare(&c.spec); err != nil {
 		return err
 	}
-	c.credentials, err = transport.LoadCredentials(c.directory.getPath(config.SecretFileName))
+	c.credentials, err = transport.LoadCredentials(c.directory.getPath(secretFileName))
 	if err != nil {
 		return err
 	}
@@ -266,7 +266,7 @@ func (c *Cluster) addProcess(role string, index int, command ...string) (*Proces
 		},
 	}
 	process.arguments = slices.Concat([]string{c.executable}, command, []string{
-		"--data", process.Directory, "--secret-file", c.directory.getPath(config.SecretFileName), "--admin-listen", process.AdminAddress,
+		"--data", process.Directory, "--secret-file", c.directory.getPath(secretFileName), "--admin-listen", process.AdminAddress,
 	})
 	if process.Zone != "" {
 		process.arguments = append(process.arguments, "--zone", process.Zone)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -23,8 +22,11 @@ const (
 	layoutFileName        = "layout.json"
 	endpointsFileName     = "endpoints.json"
 	trustedHashesFileName = "coordinator-anchors.json" // overwritten by each run, so not a name that a user would choose
-	LogDirectoryName      = "logs"
-	BucketDirectoryName   = "buckets"
+	// secretFileName is overwritten too. A copy of the directory has the addresses of the original's members
+	// in its record, so only a secret that no two runs share keeps it from joining them.
+	secretFileName      = "run-secret"
+	LogDirectoryName    = "logs"
+	BucketDirectoryName = "buckets"
 )
 
 // Directory is the locked data directory of a local cluster.
@@ -32,6 +34,8 @@ type Directory struct {
 	Path   string // absolute
 	Layout Layout // zero in a new directory
 
+	// entries is what the directory held when it was opened.
+	entries   []os.DirEntry
 	lock      io.Closer
 	isCreated bool // by OpenDirectory
 	// ReadRecord sets these. nodeID is that of the layout, or else of the members' directories.
@@ -79,11 +83,11 @@ func (d *Directory) prepare(spec *Spec) error {
 	if err := os.MkdirAll(d.GetLogDirectory(), 0o755); err != nil {
 		return err
 	}
-	if err := transport.CreateSecretFile(d.getPath(config.SecretFileName)); err != nil && !errors.Is(err, fs.ErrExist) {
+	// Each run rewrites the next two files, so they need not be durable.
+	if err := os.WriteFile(d.getPath(secretFileName), transport.GenerateSecret(), 0o600); err != nil {
 		return err
 	}
-	// The copy serves restarted coordinators if the original was a pipe or has
-	// changed. Each run rewrites it, so it need not be durable.
+	// The copy serves restarted coordinators if the original was a pipe or has changed.
 	var anchors bytes.Buffer
 	if err := archive.WriteTrustedHashes(&anchors, spec.Anchors); err != nil {
 		return err
@@ -99,12 +103,13 @@ func (d *Directory) prepare(spec *Spec) error {
 
 // Endpoints lists the addresses of the cluster that last ran in a data directory.
 type Endpoints struct {
+	Directory    string            `json:"directory"` // absolute
 	Coordinators []string          `json:"coordinators"`
 	Admin        map[string]string `json:"admin"` // by process name
 }
 
 func (d *Directory) writeEndpoints(processes []*Process, coordinators []string) error {
-	endpoints := Endpoints{Coordinators: coordinators, Admin: map[string]string{}}
+	endpoints := Endpoints{Directory: d.Path, Coordinators: coordinators, Admin: map[string]string{}}
 	for _, process := range processes {
 		endpoints.Admin[process.Name] = process.AdminAddress
 	}
@@ -129,7 +134,18 @@ func ReadMembership(path string) (config.Membership, error) {
 	if err != nil {
 		return config.Membership{}, fmt.Errorf("%s is not the data directory of a sync command: %w", path, err)
 	}
-	return config.Membership{CoordinatorAddresses: endpoints.Coordinators, SecretFile: filepath.Join(path, config.SecretFileName)}, nil
+	// Until a copy has run, it has the addresses and the secret of the original, which a command must not change.
+	if isOtherDirectory(path, endpoints.Directory) {
+		return config.Membership{}, fmt.Errorf("%s is a copy of %s, and no sync command has run in it", path, endpoints.Directory)
+	}
+	return config.Membership{CoordinatorAddresses: endpoints.Coordinators, SecretFile: filepath.Join(path, secretFileName)}, nil
+}
+
+// isOtherDirectory reports whether both paths exist, and name different directories.
+func isOtherDirectory(path, otherPath string) bool {
+	info, err := os.Stat(path)
+	otherInfo, otherError := os.Stat(otherPath)
+	return errors.Join(err, otherError) == nil && !os.SameFile(info, otherInfo)
 }
 
 // RunsStore reports whether the cluster in the data directory at path has a store process with the given name.

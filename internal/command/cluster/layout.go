@@ -39,6 +39,11 @@ func (l Layout) computeChecksum() string {
 
 // readLayout sets d.Layout. If the file is absent or damaged, it takes the counts from the directories of the processes.
 func (d *Directory) readLayout() error {
+	entries, err := os.ReadDir(d.Path)
+	if err != nil {
+		return err
+	}
+	d.entries = entries
 	content, err := os.ReadFile(d.getPath(layoutFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -92,8 +97,7 @@ func (d *Directory) writeLayout(layout Layout) error {
 
 // listIndexes returns, in ascending order, the index of each process of role that has a directory.
 func (d *Directory) listIndexes(role string) (indexes []int) {
-	entries, _ := os.ReadDir(d.Path) // The directory is locked, so it is readable.
-	for _, entry := range entries {
+	for _, entry := range d.entries {
 		if index, isProcess := parseProcessName(role, entry.Name()); isProcess {
 			indexes = append(indexes, index)
 		}

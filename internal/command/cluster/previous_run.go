@@ -33,14 +33,13 @@ func (d *Directory) WaitForPreviousChildren(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	entries, _ := os.ReadDir(d.Path) // A child that finds its directory locked is restarted.
 	isLocked := func(entry os.DirEntry) bool {
 		return entry.IsDir() && isDirectoryLocked(filepath.Join(d.Path, entry.Name()))
 	}
 	ctx, cancel := context.WithTimeout(ctx, childExitTimeout)
 	defer cancel()
 	wait.Retry(ctx, wait.Constant(minPollInterval), func() bool {
-		return !slices.ContainsFunc(entries, isLocked) && !isAddressInUse(string(address))
+		return !slices.ContainsFunc(d.entries, isLocked) && !isAddressInUse(string(address))
 	})
 }
 

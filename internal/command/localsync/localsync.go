@@ -63,12 +63,19 @@ func Run(ctx context.Context, options Options) error {
 	}
 	directory.WaitForPreviousChildren(ctx)
 	spec := &options.Spec
-	sources, err := resolveSpec(spec, directory.Layout)
+	spec.Coordinators = cmp.Or(spec.Coordinators, directory.Layout.Coordinators, 1)
+	if err := config.CheckCoordinatorCount("--coordinators", spec.Coordinators); err != nil {
+		return &InputError{err}
+	}
+	record, err := directory.ReadRecord(spec.Coordinators)
+	if err != nil {
+		return fmt.Errorf("--data %s: %w", options.Directory, err)
+	}
+	sources, err := resolveSpec(spec, directory.Layout, record)
 	if err != nil {
 		return &InputError{err}
 	}
-	record, err := checkStoredNode(directory, spec)
-	if err != nil {
+	if err := checkStoredNode(directory, spec, record); err != nil {
 		return fmt.Errorf("--data %s: %w", options.Directory, err)
 	}
 	if err := checkSourceDirectories(sources, &record.Settings); err != nil {
@@ -129,20 +136,15 @@ func saveAuditReport(ctx context.Context, processes *cluster.Cluster, writeOutpu
 	return nil
 }
 
-// resolveSpec validates spec and sets its defaults.
-func resolveSpec(spec *cluster.Spec, previous cluster.Layout) (config.Sources, error) {
+// resolveSpec validates spec and sets its defaults. record is the newest of the members of the previous run.
+func resolveSpec(spec *cluster.Spec, previous cluster.Layout, record *protocol.Record) (config.Sources, error) {
 	node := &spec.Node
-	spec.Coordinators = cmp.Or(spec.Coordinators, previous.Coordinators, 1)
-	if err := config.CheckCoordinatorCount("--coordinators", spec.Coordinators); err != nil {
-		return config.Sources{}, err
-	}
 	node.Workers, node.Stores = cmp.Or(node.Workers, cluster.GetDefaultWorkerCount()), cmp.Or(node.Stores, previous.Stores)
-	if previous.Replicas > 0 { // another number of stores must not lower it
-		keptCount := previous.Replicas
-		if node.Stores > previous.Stores {
-			keptCount = max(keptCount, 2)
+	if node.Replicas == 0 {
+		var err error
+		if node.Replicas, err = getKeptReplicas(node.Stores, previous, record); err != nil {
+			return config.Sources{}, err
 		}
-		node.Replicas = cmp.Or(node.Replicas, keptCount)
 	}
 	sources, err := node.Resolve()
 	if err != nil {
@@ -150,6 +152,22 @@ func resolveSpec(spec *cluster.Spec, previous cluster.Layout) (config.Sources, e
 	}
 	spec.Anchors = sources.Anchors
 	return sources, nil
+}
+
+// getKeptReplicas returns the replicas of a run without --replicas, or 0 for the default. A lower count deletes
+// copies, so only that flag may give one: neither another number of stores, nor the loss of a file.
+func getKeptReplicas(storeCount int, previous cluster.Layout, record *protocol.Record) (int, error) {
+	const defaultCount = 2
+	keptCount := max(previous.Replicas, record.Settings.Replicas)
+	hasData := record.Identity != protocol.Identity{}
+	mayExceedDefault := hasData && previous.Stores > defaultCount
+	switch {
+	case keptCount == 0 && mayExceedDefault:
+		return 0, fmt.Errorf("neither the layout file nor a record has the replicas of the %d stores; give --replicas", previous.Stores)
+	case keptCount > 0 && storeCount > previous.Stores:
+		return max(keptCount, defaultCount), nil
+	}
+	return keptCount, nil
 }
 
 // checkSourceDirectories returns an *InputError for an unusable local source, unless stored has its URL. Such a path was valid
@@ -178,12 +196,8 @@ func checkSourceDirectories(sources config.Sources, stored *protocol.NodeSetting
 }
 
 // checkStoredNode returns an error if the members in directory contradict spec. Otherwise it gives spec their
-// names, passphrase and segment size, and returns their newest record, whose identity is zero for a new node.
-func checkStoredNode(directory *cluster.Directory, spec *cluster.Spec) (*protocol.Record, error) {
-	record, err := directory.ReadRecord(spec.Coordinators)
-	if err != nil {
-		return nil, err
-	}
+// names, passphrase and segment size. record is their newest, whose identity is zero for a new node.
+func checkStoredNode(directory *cluster.Directory, spec *cluster.Spec, record *protocol.Record) error {
 	if stored, node := record.Identity, &spec.Node; stored != (protocol.Identity{}) {
 		node.Passphrase = cmp.Or(node.Passphrase, stored.Passphrase)
 		node.SegmentLedgers = cmp.Or(node.SegmentLedgers, int(stored.SegmentSize))
@@ -192,14 +206,14 @@ func checkStoredNode(directory *cluster.Directory, spec *cluster.Spec) (*protoco
 			Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
 		}
 		if err := requested.CheckMatch(stored); err != nil {
-			return nil, fmt.Errorf("it holds a node that does not match the flags: %w", err)
+			return fmt.Errorf("it holds a node that does not match the flags: %w", err)
 		}
 	}
 	for _, path := range directory.ListStoreDirectories() {
 		if anchor, hash, found := segmentstore.FindStoredAnchor(vfs.OS{}, path, spec.Anchors); found && hash != anchor.Hash {
-			return nil, fmt.Errorf("it holds another chain, %q: its ledger %d has the hash %s, but the trusted hash is %s",
+			return fmt.Errorf("it holds another chain, %q: its ledger %d has the hash %s, but the trusted hash is %s",
 				record.Identity.Passphrase, anchor.Ledger, hash, anchor.Hash)
 		}
 	}
-	return record, spec.SelectStores(directory.Layout, record)
+	return spec.SelectStores(directory.Layout, record)
 }
