@@ -117,7 +117,8 @@ func (f *cloneFixture) testKeyInPath(t *testing.T) {
 	directory := t.TempDir()
 	report, output := syncToTarget(t, directory, f.status, "--clone-from", proxyURL+"/"+key, "--clone-token-file", f.tokenFile, f.trustedHash, f.contentDigest)
 	output += startCommand(t, "check", "--clone-from", proxyURL+"/"+key, f.trustedHash).requireExit(t, exitFailure, "refuses the token")
-	output += startCommand(t, "backup", "--node", proxyURL+"/"+key, "--output", t.TempDir()).requireExit(t, exitFailure, "/v1/status")
+	output += startCommand(t, "backup", "--node", proxyURL+"/"+key, "--output", t.TempDir()).
+		requireExit(t, exitFailure, "/v1/watermark")
 	if name := report.Provenance[0].ClonedFrom; !strings.HasPrefix(name, proxyURL+"/***") {
 		t.Errorf("source in the provenance: expected %s/*** and a hash, actual %s", proxyURL, name)
 	}

@@ -94,6 +94,7 @@ type auditReport struct {
 // parseAuditReport checks that the segments of a report lead from genesis to its watermark, through the trusted hashes of source.
 func parseAuditReport(t *testing.T, source *generatortest.Chain, text string) (report auditReport) {
 	t.Helper()
+	text, _, _ = strings.Cut(text, "\nwarning: ") // Standard error follows the report.
 	require.NoError(t, json.Unmarshal([]byte(text), &report))
 	if strings.Contains(text, ": null") || !strings.Contains(text, `"lost_leases": [`) {
 		t.Errorf("expected every list and no null, actual:\n%s", text)
