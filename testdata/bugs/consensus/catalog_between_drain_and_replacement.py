@@ -18,7 +18,9 @@ def main():
     cluster.require_synced()
 
     def add_replacement():
-        cluster.add_store("s3")
+        require(cluster.run_admin("store", "add", "s3").returncode == 0, "s3 is added")  # store_names stays as it is.
+        cluster.stores.append("s3")
+        cluster.start("s3")
         require(cluster.wait_for_status(lambda status: len(status["stores"]) == 3, 20), "s3 joins")
         advance_watermark(cluster, 5)
 

@@ -11,12 +11,14 @@ def main():
     cluster.start()
     cluster.require_synced()
     time.sleep(4)
+    watermark = advance_watermark(cluster, 0)
     cluster.kill("s0", "s1")
     members = ["s2", "s3", "s4"]
     for name in ("s0", "s1"):  # They were a majority of the voters.
         require(wait_until(lambda: cluster.remove_lost_member(name, "--unsafe"), 20, 1), f"{name} is removed")
     cluster.stores = ["s2"]
-    require(cluster.wait_for_status(lambda status: True, 30), "the node reports without s0 and s1")
+    if check_watermark_fall(cluster, watermark, "s2", 10):  # They may have reported more, so no status is right too.
+        return True
     for name in ("s3", "s4"):
         cluster.add_store(name)
     cluster.require_synced()

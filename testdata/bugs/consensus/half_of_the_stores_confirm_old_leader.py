@@ -3,7 +3,8 @@
 
 Two coordinators and half of the stores are paused. The third coordinator restarts, and the operator tries to continue without the paused
 members. The two sides then change places, as in a partition.
-Two stores by default, and four with --four. --no-trigger runs three stores, and pauses one.
+Two stores by default, and four with --four. --unsafe forces the side to continue, as the script first required.
+--no-trigger runs three stores, and pauses one.
 """
 from harness import *
 
@@ -22,6 +23,8 @@ def main() -> bool:
     cluster.kill(survivor)
     cluster.start(survivor)
     watermark = continue_without(cluster, [*paused_stores, leader, follower], "s0", watermark)
+    if "--unsafe" in sys.argv:
+        watermark = force_continuation(cluster, [*paused_stores, leader, follower], "s0")
     cluster.send_signal(signal.SIGSTOP, survivor, "w0", *running_stores)
     cluster.send_signal(signal.SIGCONT, leader, follower, *paused_stores)
     return check_watermark_fall(cluster, watermark, paused_stores[0], 15) or check_recovery(cluster, watermark, "s0")

@@ -20,6 +20,8 @@ def main() -> bool:
     cluster.start("c00", flags=["--internal-listen", cluster.get_address("c00-listen")])
     cluster.start("s0", "w0")
     watermark = continue_without(cluster, ["s1", "s2"], "s0", watermark)
+    if "--unsafe" in sys.argv:
+        watermark = force_continuation(cluster, ["s1", "s2"], "s0")
     if not HAS_TRIGGER:
         cluster.kill("c0")
     if check_watermark_fall(cluster, watermark, "s1", 12):

@@ -2,7 +2,7 @@
 """B7, W1: the removal of a store that one with another name has already replaced lowers the watermark after a restore.
 
 s2 replaces s1. The machine of c0 and s0 is then restored from before that, while s2 is stopped. The node awaits s1, which the operator
-removes as lost. Only store_names has s2; --old-configuration restores that too, which is outside the guarantee.
+removes as lost. Only store_names has s2; --old-configuration restores that too.
 --no-trigger omits the restore.
 """
 from harness import *

@@ -166,6 +166,21 @@ def continue_without(cluster: Cluster, absent_names: list[str], store_name: str,
     return advance_watermark(cluster, 20, store_name)
 
 
+def force_continuation(cluster: Cluster, absent_names: list[str], store_name: str) -> int:
+    """Makes the side of store_name continue without absent_names by --unsafe. Returns its watermark after 20 more ledgers."""
+    replicas_setting = f"replicas={min(2, len(set(cluster.stores) - set(absent_names)))}"
+    member_names = [f"coordinator-{name[1:]}" if name[0] == "c" else name for name in absent_names]
+
+    def try_commands() -> bool:
+        cause = str(cluster.query_store(store_name, "/v1/status"))
+        if awaited_names := [name for name in member_names if name in cause and "member remove" in cause]:
+            cluster.run_admin("member", "remove", "--lost", "--unsafe", *awaited_names)
+        return cluster.run_admin("settings", "set", replicas_setting).returncode == 0
+
+    require(wait_until(try_commands, 90, 1), "the side accepts commands after --unsafe")
+    return advance_watermark(cluster, 20, store_name)
+
+
 def check_recovery(cluster: Cluster, previous_watermark: int, store_name: str) -> bool:
     """Resumes and starts every member. Returns True unless store_name then reports at least previous_watermark."""
     cluster.send_signal(signal.SIGCONT, *cluster.list_nodes())
