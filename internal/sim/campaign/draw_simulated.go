@@ -30,6 +30,9 @@ var simulatedDrawers = map[string]func(*drawer){
 	"shards":       (*drawer).drawShardFaults,
 	"zone-series":  (*drawer).drawZoneSeries,
 	"zone-absence": (*drawer).drawZoneAbsence,
+	"only-store":   (*drawer).drawCoordinatorQuorum,
+	"old-disks":    (*drawer).drawOldDisks,
+	"new-hosts":    (*drawer).drawReplacedHosts,
 }
 
 // ListSimulatedKinds returns the kinds that DrawSimulatedScenario accepts.

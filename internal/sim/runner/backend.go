@@ -56,6 +56,7 @@ type Cluster interface {
 	// These are as in cluster.Cluster.
 	WatchStatus(ctx context.Context) <-chan cluster.Observation
 	Waits() <-chan string
+	AddStore(ctx context.Context, name string) error
 	DrainStore(ctx context.Context, name string) error
 	RemoveLostMember(ctx context.Context, name string, isUnsafe bool) error
 }
@@ -79,7 +80,7 @@ type Controller interface {
 	// Kill returns once the process has ended. action is that of the fault.
 	Kill(action string)
 	IsRunning() bool
-	// StartFault applies a fault under which the process keeps its memory, until stop is called.
+	// StartFault applies a fault under which the process keeps its memory, until stop is called, or replaces a stopped one's host.
 	StartFault(fault *scenario.ProcessFault) (stop func(), err error)
 	// GetFS returns the file system of the process, without its injected errors and delays.
 	GetFS() vfs.FS

@@ -132,6 +132,8 @@ func (i *injector) applyStatus(ctx context.Context, observation cluster.Observat
 		case fault.isDraining:
 			i.advanceDrain(ctx, fault, observation.Status)
 		case fault.targets != nil:
+			i.addStore(ctx, fault, observation.Status)
+			i.checkConsent(fault)
 			fault.measureRecovery(observation.Status)
 			fault.observeBlame(observation.Status)
 			i.measureRestoration(fault, observation.Status)
@@ -292,7 +294,7 @@ func (i *injector) fire(fault *plannedFault, targets []*Process, status *protoco
 	}
 	if fault.IsKilling() {
 		killProcesses(targets, fault.Action)
-	} else if fault.File != "" {
+	} else if fault.File != "" || fault.Action == scenario.ActionAddStore {
 		fault.returnedAt = fault.firedAt // the process keeps running
 	}
 	if fault.Stage != "" {
@@ -318,7 +320,7 @@ func (i *injector) fire(fault *plannedFault, targets []*Process, status *protoco
 // applyAction requires that target has been killed if fault.IsKilling.
 func (i *injector) applyAction(fault *plannedFault, target *Process) error {
 	switch fault.Action {
-	case scenario.ActionKill, scenario.ActionCutPower, scenario.ActionDrain:
+	case scenario.ActionKill, scenario.ActionCutPower, scenario.ActionDrain, scenario.ActionAddStore:
 		return nil
 	case scenario.ActionFlipBit, scenario.ActionDeleteFile:
 		return fault.damageFiles(target, fault.before)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/wire/protocol"
 )
@@ -87,18 +88,51 @@ func (i *injector) removeLostMembers(ctx context.Context, cause string) {
 		return
 	}
 	absentNames := memberNamePattern.FindAllString(cause, -1)
+	isUnsafe := strings.Contains(cause, "--unsafe")
 	for member, fault := range i.affected {
 		isLost := fault.DurationMilliseconds == nil && fault.IsDisconnecting()
-		if !isLost || !slices.Contains(absentNames, member.Name) {
-			continue
+		if isLost && slices.Contains(absentNames, member.Name) {
+			i.declareLost(ctx, fault, member.Name, isUnsafe)
 		}
-		commandContext, cancel := context.WithTimeout(ctx, commandTimeout)
-		err := i.cluster.RemoveLostMember(commandContext, member.Name, false)
-		cancel()
-		if err == nil && !slices.Contains(fault.report.RemovedMembers, member.Name) {
-			fault.report.RemovedMembers = append(fault.report.RemovedMembers, member.Name)
-			i.printf("removed %s as lost, since a cold start waited for it", member.Name)
+	}
+	for _, fault := range i.faults {
+		for _, member := range fault.targets {
+			if fault.Action == scenario.ActionReplaceHost && isUnsafe && slices.Contains(absentNames, member.Name) {
+				i.declareLost(ctx, fault, member.Name, isUnsafe)
+			}
 		}
+	}
+}
+
+func (i *injector) declareLost(ctx context.Context, fault *plannedFault, name string, isUnsafe bool) {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	if i.cluster.RemoveLostMember(ctx, name, isUnsafe) == nil && !slices.Contains(fault.report.RemovedMembers, name) {
+		fault.report.RemovedMembers = append(fault.report.RemovedMembers, name)
+		i.printf("removed %s as lost, since a cold start waited for it", name)
+	}
+}
+
+// checkConsent is called for each status after fault. No status may follow the replacement of a majority without a command.
+func (i *injector) checkConsent(fault *plannedFault) {
+	if fault.Action != scenario.ActionReplaceHost || len(fault.report.RemovedMembers) > 0 {
+		return
+	}
+	voters := slices.DeleteFunc(slices.Clone(fault.targets), func(target *Process) bool { return !isVoter(fault.before, target) })
+	if 2*len(voters) > len(fault.before.Voters) {
+		i.report.addViolation(checker.ViolationWrongOutcome, "new hosts took the votes of %v without --unsafe", fault.report.Targets)
+	}
+}
+
+// addStore requests the addition of the fault's store until status shows it, and again after old disks have undone it.
+func (i *injector) addStore(ctx context.Context, fault *plannedFault, status *protocol.Status) {
+	name := fault.targets[0].Name
+	isMember := slices.ContainsFunc(status.Stores, func(store protocol.StoreStatus) bool { return store.Name == name && !store.Waiting })
+	if fault.Action == scenario.ActionAddStore && !isMember {
+		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+		defer cancel()
+		_ = i.cluster.AddStore(ctx, name) // The next status shows whether it must be repeated.
+		i.lastEventAt = time.Now()
 	}
 }
 

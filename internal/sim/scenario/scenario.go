@@ -183,6 +183,8 @@ const (
 	ActionDeleteFile       = "delete_file"
 	ActionForeignDisk      = "foreign_disk"
 	ActionDrain            = "drain"
+	ActionAddStore         = "add_store"
+	ActionReplaceHost      = "replace_host"
 	ActionCutPower         = "cut_power"
 	ActionDelay            = "delay"
 	ActionSlowDisk         = "slow_disk"
@@ -268,12 +270,13 @@ func (f *ProcessFault) IsKilling() bool {
 	if f.File != "" {
 		return f.DurationMilliseconds != nil && *f.DurationMilliseconds > 0
 	}
-	return slices.Contains([]string{ActionKill, ActionCutPower, ActionWipeDisk, ActionRestoreOldDisk, ActionForeignDisk}, f.Action)
+	actions := []string{ActionKill, ActionCutPower, ActionWipeDisk, ActionRestoreOldDisk, ActionForeignDisk, ActionReplaceHost}
+	return slices.Contains(actions, f.Action)
 }
 
 // AffectsDisk reports whether a process may blame its disk after f. A paused process cannot tell why its write took long.
 func (f *ProcessFault) AffectsDisk() bool {
-	actions := []string{ActionFillDisk, ActionSlowDisk, ActionWipeDisk, ActionRestoreOldDisk, ActionPause}
+	actions := []string{ActionFillDisk, ActionSlowDisk, ActionWipeDisk, ActionRestoreOldDisk, ActionReplaceHost, ActionPause}
 	return f.File != "" || f.IsIOError() || slices.Contains(actions, f.Action)
 }
 
@@ -282,7 +285,8 @@ func (f *ProcessFault) IsStateFileFault() bool { return f.File == FileIdentity |
 
 // NeedsSimulator reports whether real processes cannot be given f.
 func (f *ProcessFault) NeedsSimulator() bool {
-	return slices.Contains([]string{ActionCutPower, ActionDelay, ActionSlowDisk, ActionSlowLink, ActionResetConnections}, f.Action)
+	actions := []string{ActionCutPower, ActionDelay, ActionSlowDisk, ActionSlowLink, ActionResetConnections, ActionAddStore, ActionReplaceHost}
+	return slices.Contains(actions, f.Action)
 }
 
 // IsDisconnecting reports whether f ends the session of a store or worker with the leader.

@@ -129,7 +129,8 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 	checkRange(v, prefix+"at_progress", f.AtProgress, 0, 1)
 	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk,
 		ActionFillDisk, ActionFailWrites, ActionFailReads, ActionFailChunks, ActionFlipBit, ActionDeleteFile,
-		ActionForeignDisk, ActionDrain, ActionCutPower, ActionDelay, ActionSlowDisk, ActionSlowLink, ActionResetConnections)
+		ActionForeignDisk, ActionDrain, ActionCutPower, ActionDelay, ActionSlowDisk, ActionSlowLink, ActionResetConnections,
+		ActionAddStore, ActionReplaceHost)
 	checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker, RoleFollower, RoleAll, RoleZone)
 	if f.Role == RoleZone {
 		f.validateZoneFault(v, prefix, counts)
@@ -177,7 +178,7 @@ func (f *ProcessFault) validateRole(v *validator, prefix string) {
 		checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore)
 	case f.isFileAction(), f.Action == ActionFailWrites:
 		checkChoice(v, prefix+"role", f.Role, RoleStore, RoleWorker)
-	case f.Action == ActionFailReads, f.Action == ActionDrain:
+	case f.Action == ActionFailReads, f.Action == ActionDrain, f.Action == ActionAddStore, f.Action == ActionReplaceHost:
 		checkChoice(v, prefix+"role", f.Role, RoleStore)
 	case f.Action == ActionFailChunks:
 		checkChoice(v, prefix+"role", f.Role, RoleWorker)
@@ -186,6 +187,9 @@ func (f *ProcessFault) validateRole(v *validator, prefix string) {
 	}
 	if f.Action == ActionDrain && (max(f.Count, len(f.Indexes)) > 1 || f.DurationMilliseconds != nil) {
 		v.fail("%saction=%q expects one store and a duration_ms of null", prefix, ActionDrain)
+	}
+	if f.Action == ActionAddStore && (len(f.Indexes) != 1 || f.DurationMilliseconds != nil) {
+		v.fail("%saction=%q expects one element in indexes and a duration_ms of null", prefix, ActionAddStore)
 	}
 }
 

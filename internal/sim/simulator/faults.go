@@ -51,6 +51,10 @@ func setUntilStopped(variable *atomic.Int64, value int64) (stop func()) {
 }
 
 func (h *host) StartFault(fault *scenario.ProcessFault) (stop func(), err error) {
+	if fault.Action == scenario.ActionReplaceHost {
+		h.replacementCount++
+		return func() {}, h.ReplaceDisk(nil)
+	}
 	running := h.getIncarnation()
 	if running == nil {
 		return nil, fmt.Errorf("%s is not running", h.name)
@@ -131,7 +135,7 @@ func (h *host) startPartition(direction string) (stop func()) {
 
 // listenInternally returns the internal port, whose input passes the node's runner.StageGate.
 func (i *incarnation) listenInternally(ctx context.Context) (net.Listener, error) {
-	listener, err := i.sockets.Listen(internalPort)
+	listener, err := i.sockets.Listen(internalPort + i.replacementCount)
 	if err != nil || i.node.spec.StageGate == nil {
 		return listener, err
 	}

@@ -38,6 +38,8 @@ type host struct {
 	name    string // in the network
 	process *runner.Process
 	faults  diskFaults
+	// replacementCount is added to the internal port of a store, so that each scenario.ActionReplaceHost gives it another address.
+	replacementCount int
 	// credentials is what its next start reads.
 	credentials *transport.Credentials
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -153,8 +154,26 @@ func send[Value any](ctx context.Context, channel chan<- Value, value Value) {
 	}
 }
 
+// listConfiguredStores returns store_names, which lacks the stores that a fault adds.
+func (n *node) listConfiguredStores() []string {
+	names := n.listProcessNames(cluster.RoleStore)
+	for _, fault := range n.spec.Faults {
+		if fault.Action == scenario.ActionAddStore {
+			names = slices.DeleteFunc(names, func(name string) bool { return name == fmt.Sprint(cluster.RoleStore, "-", fault.Indexes[0]) })
+		}
+	}
+	return names
+}
+
+func (n *node) AddStore(ctx context.Context, name string) error {
+	return n.administer(ctx, &protocol.AdminRequest{AddStore: name})
+}
+
 func (n *node) DrainStore(ctx context.Context, name string) error {
-	request := &protocol.AdminRequest{DrainStore: name}
+	return n.administer(ctx, &protocol.AdminRequest{DrainStore: name})
+}
+
+func (n *node) administer(ctx context.Context, request *protocol.AdminRequest) error {
 	_, err := transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, n.leader, protocol.AdministerProcedure, request)
 	return err
 }

@@ -68,7 +68,8 @@ func (i *incarnation) runCoordinator(ctx context.Context, credentials *transport
 	settings.NetworkURLs = slices.Clone(settings.NetworkURLs)
 	settings.Clone.Sources = slices.Clone(settings.Clone.Sources)
 	settings.Engine = cmp.Or(settings.Engine, engine.NameReplay)
-	settings.StoreNames = i.node.listProcessNames(cluster.RoleStore)
+	settings.StoreNames = i.node.listConfiguredStores()
+	settings.Stores = len(settings.StoreNames)
 	for _, anchor := range i.node.spec.Anchors {
 		settings.TrustedHashes = append(settings.TrustedHashes, fmt.Sprintf("%d:%s", anchor.Ledger, anchor.Hash))
 	}
