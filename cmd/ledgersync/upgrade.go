@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -64,7 +65,8 @@ func runUpgrade(command *cobra.Command, configPath string, directories []string)
 		return err
 	}
 	for _, path := range directories {
-		if err := migration.AdoptDirectory(vfs.OS{}, path, identity.NodeID, identity.StoreNames); migration.IsRefusal(err) {
+		err := migration.AdoptDirectory(vfs.OS{}, path, identity.NodeID, identity.StoreNames)
+		if err = errors.Join(err, vfs.RestoreOwner(path)); migration.IsRefusal(err) { // A failed migration may have written files too.
 			return newUsageError("--data %s: %w", path, err)
 		} else if err != nil {
 			return fmt.Errorf("--data %s: %w", path, err)

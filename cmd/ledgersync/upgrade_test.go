@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,20 @@ func TestUpgradeOpensAClusterThatWasConfiguredByCount(t *testing.T) {
 			t.Errorf("%s: expected watermark 703 with digest %s, actual %+v", stored.file, stored.contentDigest, status)
 		}
 	}
+}
+
+func TestUpgradeByRootLeavesTheFilesToTheOwnerOfTheDirectory(t *testing.T) {
+	t.Parallel()
+	const serviceUserID = 65534
+	directory, _ := extractStoredNode(t, storedNodes[1].file, storedNodes[1].trustedHash)
+	storePath := filepath.Join(directory, "store-0")
+	if err := os.Chown(storePath, serviceUserID, serviceUserID); err != nil || os.Geteuid() != 0 {
+		t.Skip("the test needs root, and another user ID")
+	}
+	startCommand(t, "upgrade", "--config", writeTestFile(t, "c.toml", "stores = 1\n"), "--data", storePath).requireExit(t, exitSuccess)
+	require.NoError(t, filepath.Walk(storePath, func(path string, info os.FileInfo, err error) error {
+		require.NoError(t, err)
+		require.EqualValues(t, serviceUserID, info.Sys().(*syscall.Stat_t).Uid, path)
+		return nil
+	}))
 }

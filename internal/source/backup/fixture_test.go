@@ -98,6 +98,11 @@ func (s memoryStore) Delete(_ context.Context, key string) error {
 	return s.applyWrite(func() { delete(s.objects, key) })
 }
 
+// unsharedStore is a location whose uploads a node confirms, although it writes them elsewhere.
+type unsharedStore struct{ memoryStore }
+
+func (unsharedStore) String() string { return "file:///unshared" }
+
 func newChain(t *testing.T, seed uint64) *segmenttest.Chain {
 	return segmenttest.NewChain(t, segmenttest.Parameters{Seed: seed, LedgerCount: 200, BucketBytes: 1000})
 }
@@ -145,7 +150,11 @@ func startNode(t *testing.T, source *segmenttest.Chain, ends ...chain.Sequence) 
 			meta := source.GetLedger(requested.First).Meta
 			_, _ = writer.Write(append(archive.AppendRecordMark(nil, len(meta)), meta...))
 		case clonesource.BackupPath:
-			writer.WriteHeader(http.StatusForbidden)
+			if request.FormValue("location") != (unsharedStore{}).String() {
+				writer.WriteHeader(http.StatusForbidden)
+				return
+			}
+			_ = json.NewEncoder(writer).Encode(backup.Upload{Range: requested})
 		default:
 			_, _ = writer.Write(getArchive()[strings.TrimPrefix(request.URL.Path, "/archive/")])
 		}

@@ -82,11 +82,19 @@ func (w *writer) keepOrWriteSegments(ctx context.Context, aligned chain.Range, l
 	if !needsReplacement(err) {
 		return segments, true, err
 	}
-	if segments, err = w.writeSegments(ctx, aligned, last); err != nil || !wasPresent && !w.hasUnprovenMerges(aligned) {
+	if segments, err = w.writeSegments(ctx, aligned, last); err != nil {
 		return segments, false, err
 	}
+	// A new segment shows that the files beside it have arrived here. One that existed before shows nothing about a store's upload.
+	isRepair := wasPresent || slices.ContainsFunc(segments, func(stored Upload) bool {
+		return w.sizes[clonesource.GetSegmentKey(stored.Range)] > 0
+	})
+	if !isRepair && !w.hasUnprovenMerges(aligned) {
+		return segments, false, nil
+	}
 	if err = w.checkWithRetries(ctx, segments); IsDamage(err) {
-		w.recordCheckError(aligned, "its new copy of the node's ledgers %s fails verification; replace the node with a clone of it: %w", err)
+		w.recordCheckError(aligned, "its new copy of the node's ledgers %s fails verification; "+
+			"check that the location is the same on every machine, and otherwise replace the node with a clone of it: %w", err)
 	} else {
 		w.recordCheckError(aligned, "its new files of ledgers %s could not be checked: %w", err)
 	}

@@ -247,3 +247,11 @@ func TestKilledRunWithoutAnyManifestKeepsTheLedgers(t *testing.T) {
 		requireBackup(t, startNode(t, source, 63, 127, 191, 195), snapshot)
 	}
 }
+
+func TestRepairThatAStoreWritesElsewhereFails(t *testing.T) {
+	node, output := startNode(t, newChain(t, 1), 63, 127), newMemoryStore(nil)
+	requireBackup(t, node, output)
+	delete(output.objects, archive.GetCheckpointPath(archive.CategoryLedger, 127))
+	_, err := runBackup(t, node, unsharedStore{output})
+	require.ErrorContains(t, err, "the same on every machine")
+}
