@@ -105,6 +105,11 @@ func (l *leader) planChange(request *protocol.AdminRequest) (storeset.RecordChan
 		return nil, newRefusal("%v", err)
 	}
 	return func(record *protocol.Record) error {
+		// A drain may have been committed since the settings were planned.
+		activeCount := nodesettings.CountActiveStores(record)
+		if settings.Replicas > max(activeCount, record.Settings.Replicas) {
+			return newRefusal("replicas=%d would stop the watermark: %d stores are active", settings.Replicas, activeCount)
+		}
 		nodesettings.Replace(record, settings)
 		if !nodesettings.HaveEqualValues(record.Settings, settings) {
 			return errSettingsChanged

@@ -57,3 +57,20 @@ func TestStatusHasARestartRiskUntilTheVotersAreComplete(t *testing.T) {
 		n.waitForStatus("a store may be stopped again", hasNoRisk)
 	})
 }
+
+func TestRaiseOfReplicasIsRefusedIfADrainCommitsFirst(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload(listReceipts(0, 0), stores[0], stores[2])
+		n.waitForWatermark(63)
+		time.Sleep(lateDuration)
+		setRecordsStuck(true, stores...)
+		drainResult := make(chan error)
+		go func() { drainResult <- n.drainStore("store-c") }()
+		time.Sleep(protocol.HeartbeatInterval)
+		time.AfterFunc(protocol.HeartbeatInterval, func() { setRecordsStuck(false, stores...) })
+		err := n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 3}})
+		require.NoError(t, <-drainResult)
+		requireErrorText(t, err, "replicas=3")
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/bucketserver"
 	"ledgersync/internal/store/credit"
 	"ledgersync/internal/store/segmentstore"
@@ -93,8 +94,11 @@ func (s *server) startPeriodic(interval time.Duration, task func(*segmentstore.S
 func (s *server) flushState() {
 	if segments := s.segments.GetStore(); segments != nil {
 		s.problems.reportDiskError(segments.FlushMarks())
+		reportedLedger := s.reader.GetReportedLedger()
 		s.problems.reportDiskError(s.digests.Flush())
-		s.problems.reportDiskError(s.directory.SaveCommitted(s.reader.GetReportedLedger()))
+		// After a power loss of all stores, only the digests prove which segments up to that ledger are stitched.
+		s.problems.reportDiskError(vfs.IgnoreReadOnly(s.digests.Sync()))
+		s.problems.reportDiskError(s.directory.SaveCommitted(reportedLedger))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -123,4 +124,21 @@ func checkRecovery(t *testing.T, s *testStore, source *segmenttest.Chain, confir
 		requireLedger(t, s, source, sequence)
 		requireTransactions(t, s, source, sequence)
 	}
+}
+
+func TestStitchedLedgersAreServedAfterAPowerLossWithoutAQuorum(t *testing.T) {
+	runInBubble(t, testStitchedLedgersAreServedAfterAPowerLossWithoutAQuorum)
+}
+
+func testStitchedLedgersAreServedAfterAPowerLossWithoutAQuorum(t *testing.T) {
+	source := newChain(t, 2)
+	s := startStitchedStore(t, source, segmentSize.Range(0), segmentSize.Range(1))
+	time.Sleep(2 * protocol.HeartbeatInterval)
+	options := newMemoryOptions("store")
+	options.FS = s.options.FS.(*memfs.FS).Reboot(nil)
+	s.stop()
+	s.cluster.hasNoQuorum.Store(true)
+	s = s.cluster.launchStore(options)
+	requireLedger(t, s, source, 1)
+	requireLedger(t, s, source, 127)
 }

@@ -24,10 +24,9 @@ func (s *Spec) SelectStores(previous Layout, record *protocol.Record) error {
 		return fmt.Errorf("--stores is %d, but %s holds part of the node; remove it first with 'ledgersync store drain'",
 			s.Node.Stores, getProcessName(RoleStore, indexes[s.Node.Stores]))
 	}
-	isDrained := func(index int) bool { return slices.Contains(s.drainedStores, getProcessName(RoleStore, index)) }
 	earlier := listStoreIndexes(previous.StoreIndexes, previous.Stores)
 	candidates := listStoreIndexes(nil, s.Node.Stores+len(s.drainedStores))
-	for _, index := range slices.Concat(slices.DeleteFunc(slices.Clone(earlier), isDrained), earlier, slices.DeleteFunc(candidates, isDrained)) {
+	for _, index := range slices.Concat(slices.DeleteFunc(slices.Clone(earlier), s.isDrained), earlier, slices.DeleteFunc(candidates, s.isDrained)) {
 		if len(indexes) < s.Node.Stores && !slices.Contains(indexes, index) {
 			indexes = append(indexes, index)
 		}
@@ -36,6 +35,20 @@ func (s *Spec) SelectStores(previous Layout, record *protocol.Record) error {
 		s.storeIndexes = indexes
 	}
 	return nil
+}
+
+func (s *Spec) isDrained(index int) bool {
+	return slices.Contains(s.drainedStores, getProcessName(RoleStore, index))
+}
+
+// CheckReplicas returns an error if the stores of SelectStores cannot hold the replicas. A drained store runs, but takes no segments.
+func (s *Spec) CheckReplicas() error {
+	activeCount := len(slices.DeleteFunc(listStoreIndexes(s.storeIndexes, s.Node.Stores), s.isDrained))
+	if activeCount >= s.Node.Replicas {
+		return nil
+	}
+	return fmt.Errorf("--replicas is %d, but only %d of the %d stores are not drained; raise --stores, or lower --replicas",
+		s.Node.Replicas, activeCount, s.Node.Stores)
 }
 
 // listStoreIndexes returns a copy of indexes, or 0 to count-1 if that is empty.

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -43,5 +46,14 @@ func TestDrainingStoreIsNotOmitted(t *testing.T) {
 	spec.Node.Stores = 1
 	if spec.SelectStores(Layout{Stores: 2}, new(newRecord(protocol.MemberActive, protocol.MemberDraining))) == nil {
 		t.Fatal("expected a refusal of --stores 1, actual none")
+	}
+}
+
+func TestDrainedStoreHoldsNoReplica(t *testing.T) {
+	record := new(newRecord(protocol.MemberActive, protocol.MemberRemoved))
+	for storeCount, isValid := range map[int]bool{2: false, 3: true} {
+		spec := Spec{Node: config.Node{Stores: storeCount, Replicas: 2}}
+		require.NoError(t, spec.SelectStores(Layout{Stores: 2}, record))
+		require.Equal(t, isValid, spec.CheckReplicas() == nil, "with %d stores", storeCount)
 	}
 }

@@ -78,6 +78,9 @@ func Run(ctx context.Context, options Options) error {
 	if err := checkStoredNode(directory, spec, record); err != nil {
 		return fmt.Errorf("--data %s: %w", options.Directory, err)
 	}
+	if err := spec.CheckReplicas(); err != nil {
+		return &InputError{err}
+	}
 	if err := checkSourceDirectories(sources, &record.Settings); err != nil {
 		return err
 	}
@@ -164,8 +167,8 @@ func getKeptReplicas(storeCount int, previous cluster.Layout, record *protocol.R
 	switch {
 	case keptCount == 0 && mayExceedDefault:
 		return 0, fmt.Errorf("neither the layout file nor a record has the replicas of the %d stores; give --replicas", previous.Stores)
-	case keptCount > 0 && storeCount > previous.Stores:
-		return max(keptCount, defaultCount), nil
+	case previous.Stores == 1 && storeCount > 1: // One replica was no choice.
+		return defaultCount, nil
 	}
 	return keptCount, nil
 }

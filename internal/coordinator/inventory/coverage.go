@@ -162,15 +162,20 @@ func (t *Table) findUnderReplicated() *roaring.Bitmap {
 // IsDispensable reports whether every range of which store has a copy has all
 // its replicas on other stores, and one of them was verified since the drain began.
 func (t *Table) IsDispensable(store *Store) bool {
-	if store.Condition != Connected {
-		return t.findUnderReplicated().IsEmpty()
+	// Until its inventory arrives, the ranges to verify are unknown.
+	if store.Condition == Unknown {
+		return false
+	}
+	// A store that is away may hold more than the table knows.
+	if store.Condition != Connected && !t.findUnderReplicated().IsEmpty() {
+		return false
 	}
 	for index := range roaring.Values(roaring.Or(t.findUnderReplicated(), t.drainsToVerify)) {
 		if slices.ContainsFunc(t.ranges[index], func(segment *Segment) bool { return slices.Contains(segment.holders, store) }) {
 			return false
 		}
 	}
-	return !t.isNeededForZones(store)
+	return store.Condition != Connected || !t.isNeededForZones(store)
 }
 
 // isNeededForZones reports whether store has a segment whose other copies share a zone until a move that is under way has ended.

@@ -3,7 +3,10 @@ package inventory
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestSurplusCopyStaysUntilTheOtherIsVerified(t *testing.T) {
@@ -83,4 +86,19 @@ func TestVerificationOfOtherContentJustifiesNoDeletion(t *testing.T) {
 	requireActions(t, table.Plan(startTime, 0))
 	table.EndVerification(startTime, stores[0], actions[0].GetSegmentID(), true)
 	requireActions(t, table.Plan(startTime, 0), "delete 256..511 store-1")
+}
+
+func TestCrashOfADrainingStoreSkipsNoVerification(t *testing.T) {
+	table, stores := newTestTable(2)
+	addCopies(table, fullRange, stores...)
+	table.SetReplicas(1)
+	table.SetUsage(stores[0], true, false)
+	table.SetCondition(stores[0], Absent)
+	require.False(t, table.IsDispensable(stores[0]), "before the verification")
+	requireActions(t, planVerified(table, startTime, 0))
+	require.True(t, table.IsDispensable(stores[0]), "after the verification")
+
+	unheard := table.AddStore(protocol.Member{Name: "unheard"})
+	table.SetUsage(unheard, true, false)
+	require.False(t, table.IsDispensable(unheard), "before its inventory")
 }

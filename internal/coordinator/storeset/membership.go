@@ -160,12 +160,8 @@ func newLedgerSet(ranges []chain.Range) *roaring.Bitmap {
 
 // UpdateDrains marks the draining stores whose segments have all their replicas on other stores.
 func (s *Set) UpdateDrains() {
-	p := s.prefix
 	for _, store := range s.members {
-		// The ledgers that are not stitched again yet may be in the inventory that is on the way.
-		awaitsInventory := store.Condition == inventory.Unknown && p.Stitcher.GetWatermark().Ledger < p.Floor.Ledger
-		isInventoryKnown := !awaitsInventory && p.IsAvailable()
-		store.isDispensable = store.Draining && isInventoryKnown && p.Table.IsDispensable(store.Store)
+		store.isDispensable = store.Draining && s.prefix.IsAvailable() && s.prefix.Table.IsDispensable(store.Store)
 	}
 }
 

@@ -38,7 +38,9 @@ type DigestLog struct {
 	checksum   uint64 // the chain.ComputeDigestChecksum of digests
 	// flushedCount is the length of the prefix that the file has.
 	flushedCount int
-	changed      chan struct{} // closed and replaced by each Append
+	// isSynced is true if that prefix is durable, and isEntrySynced once this process has synced the file's directory entry.
+	isSynced, isEntrySynced bool
+	changed                 chan struct{} // closed and replaced by each Append
 }
 
 // OpenDigestLog reads the digests of directory. It modifies nothing. After an error the log is usable and empty.
@@ -178,5 +180,27 @@ func (l *DigestLog) Flush() error {
 		return fmt.Errorf("write checkpoint digests: %w", err)
 	}
 	l.flushedCount = len(l.digests)
+	l.isSynced = false
+	return nil
+}
+
+// Sync makes the flushed digests durable. It does nothing if they are.
+func (l *DigestLog) Sync() error {
+	l.flushMutex.Lock()
+	needsSync := !l.isSynced && l.flushedCount > 0
+	needsEntrySync := !l.isEntrySynced
+	l.isSynced = true
+	l.flushMutex.Unlock() // A slow disk must not delay the leader's next digests.
+	if !needsSync {
+		return nil
+	}
+	err := syncLog(l.fileSystem, l.path, needsEntrySync)
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
+	if err != nil {
+		l.isSynced = false
+		return fmt.Errorf("sync checkpoint digests: %w", err)
+	}
+	l.isEntrySynced = true
 	return nil
 }

@@ -124,17 +124,22 @@ func (l *SegmentIDLog) Flush(maxCount int, listIDs func() []chain.SegmentID) err
 
 // Sync makes the flushed IDs durable. It does not delay other calls.
 func (l *SegmentIDLog) Sync() error {
-	file, err := l.fileSystem.OpenReadWrite(l.path)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
-	}
-	if err == nil && !l.isEntrySynced.Load() {
-		err = l.fileSystem.SyncDirectory(filepath.Dir(l.path))
-	}
-	if err != nil {
+	if err := syncLog(l.fileSystem, l.path, !l.isEntrySynced.Load()); err != nil {
 		l.Invalidate() // A failed sync marks the pages clean, so they must be written again.
 		return fmt.Errorf("sync segment IDs: %w", err)
 	}
 	l.isEntrySynced.Store(true)
 	return nil
+}
+
+// syncLog syncs the file at path, and with needsEntrySync its directory.
+func syncLog(fileSystem vfs.FS, path string, needsEntrySync bool) error {
+	file, err := fileSystem.OpenReadWrite(path)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	if err == nil && needsEntrySync {
+		err = fileSystem.SyncDirectory(filepath.Dir(path))
+	}
+	return err
 }
