@@ -26,7 +26,8 @@ func (s *Spec) SelectStores(previous Layout, record *protocol.Record) error {
 	}
 	earlier := listStoreIndexes(previous.StoreIndexes, previous.Stores)
 	candidates := listStoreIndexes(nil, s.Node.Stores+len(s.drainedStores))
-	for _, index := range slices.Concat(slices.DeleteFunc(slices.Clone(earlier), s.isDrained), earlier, slices.DeleteFunc(candidates, s.isDrained)) {
+	activeEarlier := slices.DeleteFunc(slices.Clone(earlier), s.isDrained)
+	for _, index := range slices.Concat(activeEarlier, earlier, slices.DeleteFunc(candidates, s.isDrained)) {
 		if len(indexes) < s.Node.Stores && !slices.Contains(indexes, index) {
 			indexes = append(indexes, index)
 		}

@@ -5,7 +5,8 @@ import (
 	"slices"
 )
 
-// Repairs, drains and moves share one account of each disk. It reserves space for new ledgers, so that no copy of old ones stops the watermark.
+// Repairs, drains and moves share one account of each disk. It reserves
+// space for new ledgers, so that no copy of old ones stops the watermark.
 
 const (
 	// reserveDivisor gives the part of a disk that is reserved. It is less than what Store.hasSpace keeps free.
