@@ -308,3 +308,17 @@ The last five passed unchanged on d95c81a2, with only each other beside them. `b
 So did the 222 other scripts that ran on that commit, in two groups. Most of `backups/`, `limits/`, `queries/` and `reports/` did not run on it.
 
 `upgrade_matrix.py` found no violation in its 22 cases on 49fe1d88, with nodes of b07d963, 3b8b471, 3652da2 and ad0d03ff, and backups of the last three.
+
+## Triggers that were restored
+
+[The guard of the cold start](cold-start-guard.md) let these scripts have their original faults again, and changed the setup of two others.
+
+| Script | Change |
+|---|---|
+| `consensus/catalog_between_drain_and_replacement.py` | It no longer adds the new store to `store_names` |
+| `consensus/outdated_members_file.py` | The same. If the addition is refused while the only store is dead, that store runs until it is accepted |
+| `consensus/moved_coordinator_address.py` | It also tries `--unsafe` |
+| `consensus/half_of_the_stores_confirm_old_leader.py` | With `--unsafe` the side must continue. `unsafe_removal_of_paused_half_answers_stale.py` runs that, and is an expected failure |
+| `drains/removal_of_replaced_store.py --old-configuration` | It passes, and `consensus/k1_removal_after_restore_lowers_watermark.py` runs that case by default |
+| `consensus/half_of_the_stores_confirm_replaced_coordinators.py` | Empty disks and a removal take a majority, which now needs `--unsafe`. The side must still continue |
+| `consensus/drained_stores_return.py` | It required a status from one store after the removal of the two others, which may have reported more. It now requires no lower watermark |

@@ -30,7 +30,7 @@ func newStoreAddCommand() *cobra.Command {
 		Long: `Start the store with --name NAME, before or after this command. It then receives its share of the
 segments. No process needs a restart. A drained store may be added again.
 
-Add NAME to store_names too, right away. Only then does the node wait for the store if every other member is restored
+Add NAME to store_names too, right away. Otherwise it must be added again if every other member is restored
 from a copy that was made before it joined.`,
 		Example: "  ledgersync store add --config ledgersync.toml store-3",
 	}, confirmation, func(name string) (protocol.AdminRequest, error) {
@@ -49,8 +49,11 @@ hold the newest watermark. Status names those. This command states that they wil
 NAME is a store's name, or a coordinator's name or address.
 
 Two or more members may hold a majority of the votes, so their removal also needs --unsafe. Make sure
-that they are stopped: if they still run, their clients get a stale watermark. The watermark may fall.
-Any removal needs --unsafe if every running member has an empty disk.
+that they are stopped: if they still run, their clients get a stale watermark.
+Any removal needs --unsafe if too many running members have empty or restored disks.
+
+If processes with other addresses and disks have taken the names of a majority, name those with --unsafe.
+That states that the former processes are stopped, and removes no member.
 
 The exit code is 0 once the node runs without them, and 4 if it still waits for another member.`,
 		Example: "  ledgersync member remove --config ledgersync.toml --lost store-2",
@@ -78,6 +81,6 @@ The exit code is 0 once the node runs without them, and 4 if it still waits for 
 	}
 	target.addFlags(command)
 	command.Flags().BoolVar(&isLost, "lost", false, "state that the member is permanently gone")
-	command.Flags().BoolVar(&isUnsafe, "unsafe", false, "remove them even if the newest watermark may be lost with them")
+	command.Flags().BoolVar(&isUnsafe, "unsafe", false, "state that they are stopped, and remove them even if the newest record may be lost")
 	return makeConfigurable(command)
 }

@@ -18,7 +18,7 @@ type Continuity uint8
 
 // Levels of Continuity, from the weakest.
 const (
-	// ContinuityNone is that of an empty disk, and of a copy of the record file.
+	// ContinuityNone is that of an empty disk, and of a record file that is a copy, or that another program has changed.
 	ContinuityNone Continuity = iota
 	// ContinuityFile is that of the original file after a reboot or a mount, which a restored snapshot of the device resembles.
 	ContinuityFile

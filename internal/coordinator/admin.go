@@ -27,7 +27,7 @@ func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest)
 		ready = l.working
 	}
 	startTime := time.Now()
-	if err := l.awaitState(ctx, ready); err != nil {
+	if _, err := l.awaitState(ctx, ready); err != nil {
 		return nil, err
 	}
 	// The read has measured the link to the voters, and a commit takes about two such round trips.
@@ -58,7 +58,7 @@ func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest)
 
 // listMembers serves protocol.ListMembersProcedure.
 func (l *leader) listMembers(ctx context.Context, _ *protocol.Empty) (*protocol.MemberList, error) {
-	if err := l.awaitState(ctx, l.working); err != nil {
+	if _, err := l.awaitState(ctx, l.working); err != nil {
 		return nil, err
 	}
 	if err := l.awaitStoreWrite(ctx); err != nil {

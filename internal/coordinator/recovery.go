@@ -76,14 +76,15 @@ func (l *leader) awaitRecovery(ctx context.Context) {
 	}
 }
 
-// checkRecovery returns a refusal while the adopted record withholds its watermark.
-func (l *leader) checkRecovery() error {
+// checkRecovery returns a refusal if the record of a linearizable read withholds its watermark.
+// The adopted record must not decide: it may have ended the recovery before a step has raised the reported watermark.
+func (l *leader) checkRecovery(record *protocol.Record) error {
+	if !record.IsWatermarkWithheld() {
+		return nil
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.record.IsWatermarkWithheld() {
-		return newRefusal("%s", l.appendProgress(l.describeRecovery(time.Now())))
-	}
-	return nil
+	return newRefusal("%s", l.appendProgress(l.describeRecovery(time.Now())))
 }
 
 // describeRecovery returns why the watermark is withheld, and what delays its progress.

@@ -30,10 +30,11 @@ var errRecordNotAdopted = errors.New("the leader has not adopted the committed w
 // awaitLinearizable returns nil once the leader's state may be reported. A refusal names what the leader is waiting for.
 func (l *leader) awaitLinearizable(ctx context.Context) error {
 	l.awaitRecovery(ctx)
-	if err := l.awaitState(ctx, l.getReportable()); err != nil {
+	record, err := l.awaitState(ctx, l.getReportable())
+	if err != nil {
 		return err
 	}
-	return l.checkRecovery()
+	return l.checkRecovery(record)
 }
 
 func (l *leader) getReportable() <-chan struct{} {
@@ -42,8 +43,8 @@ func (l *leader) getReportable() <-chan struct{} {
 	return l.reportable
 }
 
-// awaitState returns nil once ready is closed, and the leader has adopted a record that was the committed one after the call started.
-func (l *leader) awaitState(ctx context.Context, ready <-chan struct{}) error {
+// awaitState returns a record that was the committed one after the call started, once ready is closed and the leader has adopted it.
+func (l *leader) awaitState(ctx context.Context, ready <-chan struct{}) (*protocol.Record, error) {
 	if !isClosed(ready) {
 		select {
 		case <-ready:
@@ -54,7 +55,7 @@ func (l *leader) awaitState(ctx context.Context, ready <-chan struct{}) error {
 	}
 	record, err := l.callWithQuorum(ctx, l.term.Read)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	l.mutex.Lock()
 	isBehind := l.record != record
@@ -66,13 +67,13 @@ func (l *leader) awaitState(ctx context.Context, ready <-chan struct{}) error {
 	defer l.mutex.Unlock()
 	switch {
 	case l.ctx.Err() != nil:
-		return errNotLeader
+		return nil, errNotLeader
 	case !isClosed(ready):
-		return newRefusal("%s", l.describeWait())
+		return nil, newRefusal("%s", l.describeWait())
 	case l.isReportable && l.reported.Ledger < record.Watermark.Ledger:
-		return errRecordNotAdopted
+		return nil, errRecordNotAdopted
 	}
-	return nil
+	return record, nil
 }
 
 // describeWait returns why the watermark is not reported, and after protocol.ProgressSeparator the progress.

@@ -8,7 +8,7 @@ import (
 	"ledgersync/internal/storage/vfs"
 )
 
-// changeTimeTolerance is how long after Origin.WriteTime a write may reach the record file. A slower one only weakens the evidence.
+// changeTimeTolerance is how long after Origin.WriteTime a write may reach the record file. A slower one resembles a restore.
 const changeTimeTolerance = time.Second
 
 // Origin identifies the record file into which a Snapshot was written, so that a member can tell a copy from the original.
@@ -39,9 +39,9 @@ func assessContinuity(fileSystem vfs.FS, directory string, snapshot *Snapshot) c
 	}
 	file, err := fileSystem.GetOrigin(filepath.Join(directory, RecordFileName))
 	switch {
-	case err != nil, file.FileID != written.FileID:
+	case err != nil, file.FileID != written.FileID, file.ChangeTime.Sub(written.WriteTime) > changeTimeTolerance:
 		return consensus.ContinuityNone
-	case file.MountID != written.MountID, file.ChangeTime.Sub(written.WriteTime) > changeTimeTolerance:
+	case file.MountID != written.MountID:
 		return min(written.Continuity, consensus.ContinuityFile)
 	}
 	return written.Continuity

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,6 +44,11 @@ func TestOnlyANewStateRestoresTheContinuityAfterAReboot(t *testing.T) {
 }
 
 func TestCopyOfADirectoryHasNoContinuityButARenamedOneHas(t *testing.T) {
+	synctest.Test(t, testCopyOfADirectoryHasNoContinuity)
+}
+
+func testCopyOfADirectoryHasNoContinuity(t *testing.T) {
+	time.Sleep(100 * 365 * 24 * time.Hour) // No write is then late by the clock of the real file system.
 	root := t.TempDir()
 	original, renamed := filepath.Join(root, "original"), filepath.Join(root, "renamed")
 	saveJoinedState(t, vfs.OS{}, original)
@@ -65,8 +71,8 @@ func (f overwrittenFS) GetOrigin(path string) (vfs.FileOrigin, error) {
 	return origin, err
 }
 
-func TestRecordThatWasOverwrittenInPlaceHasOnlyTheContinuityOfItsFile(t *testing.T) {
+func TestRecordThatWasOverwrittenInPlaceHasNoContinuity(t *testing.T) {
 	fileSystem := memfs.New()
 	saveJoinedState(t, fileSystem, "/member")
-	openWithContinuity(t, overwrittenFS{fileSystem}, "/member", consensus.ContinuityFile)
+	openWithContinuity(t, overwrittenFS{fileSystem}, "/member", consensus.ContinuityNone)
 }
