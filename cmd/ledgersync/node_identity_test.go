@@ -29,7 +29,7 @@ func TestConfigurationSelectsOnlyItsOwnNode(t *testing.T) {
 	}
 
 	copyDirectory := t.TempDir()
-	for _, name := range []string{"running", "layout.json", "secret"} {
+	for _, name := range []string{"running", "layout.json"} {
 		require.NoError(t, os.WriteFile(filepath.Join(copyDirectory, name), []byte(readTextFile(t, filepath.Join(directory, name))), 0o600))
 	}
 	const refusal = "is not the node of --config"
