@@ -51,6 +51,9 @@ whatever it had reported in between. To prevent that, every reboot would have to
 
 A settled halt does not end the wait. A halt can follow from `transient_timeout`, and a timeout would then decide a watermark. The operator can configure a lower trusted hash instead.
 
+One more case is suspected, and was not run. A cold start can form a group without a write on the earlier voters, if they are declared lost or cannot write. Should such a voter return with its original disk after
+every later disk was emptied, it passes for proof. The manual says to empty it first.
+
 ### Not designed out
 
 A cold start beside an absent member could proceed with `RecoveryGeneration` set. Status is a 503 while the watermark is withheld, because clients compare its `watermark` as a number.
