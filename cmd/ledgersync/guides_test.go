@@ -180,8 +180,9 @@ func (g *guideTest) runDepositsGuide() {
 		"Find a missing deposit": func(runStep func() string) { requireText(g.t, runStep(), g.variables["MEMO"]) },
 	})
 	var expected, actual []statementRow
-	for _, row := range g.listStatementRows(account, fmt.Sprint("from=", firstLedger)) {
-		isTransfer := strings.Contains(row.Type, "payment") || strings.HasPrefix(row.Type, "contract_") || row.Type == "account_merge"
+	for _, row := range g.listStatementRows(account, fmt.Sprint("redemptions=true&from=", firstLedger)) {
+		isTransfer := strings.Contains(row.Type, "payment") || strings.HasPrefix(row.Type, "contract_") ||
+			slices.Contains([]string{"create_account", "account_merge", "claim_claimable_balance"}, row.Type)
 		if isTransfer && row.Amount[0] != '-' && row.Counterparty != account {
 			expected = append(expected, statementRow{Ledger: row.Ledger, TransactionHash: row.TransactionHash, Asset: row.Asset, Amount: row.Amount})
 		}

@@ -42,7 +42,7 @@ func (h *Handler) addAuditRoutes() {
 	h.handleJSON("GET /v1/contracts/{id}/balances/{asset}", costOfLedger, h.getContractBalance, "ledger", "at")
 	h.handleJSON("GET /v1/liquidity_pools/{id}", costOfLedger, h.getPool, "ledger", "at")
 	h.handleAdmitted("GET /v1/accounts/{id}/statement", costOfRows, h.serveStatement,
-		"from", "to", "from_time", "to_time", "asset", "memo", "format", "limit", "cursor")
+		"from", "to", "from_time", "to_time", "asset", "memo", "redemptions", "format", "limit", "cursor")
 }
 
 type balancesReply struct {

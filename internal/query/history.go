@@ -78,9 +78,8 @@ func parseHistoryRequest(request *http.Request) (_ *historyRequest, err error) {
 	default:
 		return nil, newArgumentError("order is %.40q, expected asc or desc", order)
 	}
-	movements := parameters.Get("movements")
-	if parsed.hasMovements = movements == "true"; !slices.Contains([]string{"", "true", "false"}, movements) {
-		return nil, newArgumentError("movements is %.40q, expected true or false", movements)
+	if parsed.hasMovements, err = parseBoolean(parameters, "movements"); err != nil {
+		return nil, err
 	}
 	if parsed.limit, err = parseLimit(parameters, defaultPageSize, maxPageSize); err != nil {
 		return nil, err

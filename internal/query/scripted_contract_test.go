@@ -32,12 +32,23 @@ func (c *scriptedChain) finishWithContractCall(contract xdr.ScAddress, events []
 
 // finishWithInvocation is finishWithContractCall for any call, which may fail.
 func (c *scriptedChain) finishWithInvocation(call *xdr.InvokeContractArgs, events []xdr.ContractEvent, isSuccessful bool) {
+	c.appendEmptyLedgers(c.t, c.appendInvocation(call, events, isSuccessful))
+}
+
+// appendInvocation appends the ledger of finishWithInvocation, with c.memo, and returns its meta. Only other calls may follow.
+func (c *scriptedChain) appendInvocation(call *xdr.InvokeContractArgs, events []xdr.ContractEvent,
+	isSuccessful bool) *xdr.LedgerCloseMetaV2 {
 	envelope := xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: &xdr.TransactionV1Envelope{Tx: xdr.Transaction{
 		SourceAccount: xdr.MustMuxedAddress(c.getRootAddress()),
 		Operations: []xdr.Operation{{Body: xdr.OperationBody{Type: xdr.OperationTypeInvokeHostFunction, InvokeHostFunctionOp: &xdr.InvokeHostFunctionOp{
 			HostFunction: xdr.HostFunction{InvokeContract: call},
 		}}}},
 	}}}
+	if c.memo != nil {
+		var err error
+		envelope.V1.Tx.Memo, err = c.memo.ToXDR()
+		require.NoError(c.t, err)
+	}
 	hash, err := network.HashTransactionInEnvelope(envelope, c.passphrase)
 	require.NoError(c.t, err)
 	preimage := xdr.InvokeHostFunctionSuccessPreImage{ReturnValue: xdr.ScVal{Type: xdr.ScValTypeScvVoid}, Events: events}
@@ -70,5 +81,5 @@ func (c *scriptedChain) finishWithInvocation(call *xdr.InvokeContractArgs, event
 		meta.TxProcessing[0].TxApplyProcessing.V4 = new(xdr.TransactionMetaV4)
 	}
 	c.appendLinkedLedger(c.t, meta)
-	c.appendEmptyLedgers(c.t, meta)
+	return meta
 }

@@ -30,8 +30,12 @@ type statementRequest struct {
 	assetOrToken
 	memo   string  // empty for all
 	memoID *uint64 // the value of memo, if that is the decimal form of a muxed ID
-	isCSV  bool
-	limit  int
+	// memoText is the parameter that memo was parsed from. The memo in a token's event can be a text that looks like a hash.
+	memoText string
+	// hasRedemptions is the parameter redemptions.
+	hasRedemptions bool
+	isCSV          bool
+	limit          int
 	// ledgers never includes ledger 1, which has no movements. The opening
 	// balances are those of the ledger before it, and the closing ones count as the ledger after it.
 	ledgers chain.Range
@@ -50,7 +54,8 @@ type statementRequest struct {
 }
 
 // parseMemo returns the form of ledgerview.GetMemo. A hash, which is longer than any text, may also be in hex.
-func parseMemo(text string) (string, error) {
+// If isToken, a text may have any length.
+func parseMemo(text string, isToken bool) (string, error) {
 	const maxTextBytes = 28
 	if hash, err := chain.ParseHash(text); err == nil {
 		return base64.StdEncoding.EncodeToString(hash[:]), nil
@@ -59,7 +64,7 @@ func parseMemo(text string) (string, error) {
 	if hash, err := base64.StdEncoding.Strict().DecodeString(encoded); err == nil && len(hash) == len(chain.Hash{}) {
 		return encoded, nil
 	}
-	if text == "" || len(text) > maxTextBytes {
+	if text == "" || (len(text) > maxTextBytes && !isToken) {
 		return "", newArgumentError("memo is %.80q, expected a text of 1 to %d bytes, an ID, or a hash in hex or base64", text, maxTextBytes)
 	}
 	return text, nil
@@ -89,10 +94,13 @@ func parseStatementOptions(request *http.Request) (_ *statementRequest, err erro
 	case parsed.isCSV && (parameters.Has("limit") || parameters.Get("cursor") != ""):
 		return nil, newArgumentError("format=csv returns the whole statement, so it takes neither limit nor cursor")
 	case parameters.Has("memo"):
-		if parsed.memo, err = parseMemo(parameters.Get("memo")); err != nil {
+		if parsed.memo, err = parseMemo(parameters.Get("memo"), parsed.isToken()); err != nil {
 			return nil, err
 		}
-		parsed.memoID = parseMemoID(parsed.memo)
+		parsed.memoID, parsed.memoText = parseMemoID(parsed.memo), parameters.Get("memo")
+	}
+	if parsed.hasRedemptions, err = parseBoolean(parameters, "redemptions"); err != nil {
+		return nil, err
 	}
 	parsed.limit, err = parseLimit(parameters, defaultRowCount, maxRowCount)
 	return parsed, err

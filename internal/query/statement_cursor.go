@@ -12,11 +12,11 @@ import (
 func (r *statementRequest) getCursorFormat() string {
 	switch {
 	case r.isToken(): // It also has the fields firstUnsummed and tokenBalance, so that no page repeats the sum of an earlier one.
-		return "%d-%d-%d-v4-%d.%d"
-	case r.isComplete():
+		return "%d-%d-%d-v6-%d.%d"
+	case r.isComplete() && !r.addsRedemptions():
 		return "%d-%d-%d-v2"
 	}
-	return "%d-%d-%d-v3"
+	return "%d-%d-%d-v5"
 }
 
 // parseCursor sets the position of r, which must be within r.ledgers.

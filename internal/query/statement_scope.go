@@ -26,10 +26,17 @@ func (r *statementRequest) selectsOwnAsset() bool {
 // isComplete reports whether the statement has every change of the balances that it selects, and so opening and closing balances.
 func (r *statementRequest) isComplete() bool { return !r.isSearch() && !r.selectsOwnAsset() }
 
+// addsRedemptions reports whether the parameter redemptions adds rows. Each filter decides on an issuer's rows by itself.
+func (r *statementRequest) addsRedemptions() bool {
+	return r.hasRedemptions && r.asset == "" && !r.isSearch()
+}
+
 func (r *statementRequest) getScope() statement.Scope {
 	scope := statement.Scope{Account: r.account.Key, HasIssuerRows: !r.isComplete(), HasOtherPayments: r.isSearch()}
 	if r.selectsOwnAsset() {
 		scope.IssuedAssetName = []byte(r.asset.String())
+	} else if r.addsRedemptions() {
+		scope.HasRedemptions, scope.IssuedAssetName = true, []byte(":"+r.account.String())
 	}
 	return scope
 }
@@ -38,15 +45,21 @@ func (r *statementRequest) getScope() statement.Scope {
 func (r *statementRequest) matches(row *statement.Row) bool {
 	hasMuxedID := func(id uint64) bool { return row.IsMuxed && row.MuxedID == id }
 	switch {
-	case r.asset != "" && row.Asset != r.asset && row.Type != statement.TypeFailedContractCall:
+	case r.asset != "" && row.Asset != r.asset && row.Asset != "": // The other payment of a contract call has no asset.
 		return false
 	case r.account.IsMuxed && !hasMuxedID(r.account.MuxedID):
 		return false
 	}
-	return r.memo == "" || row.Memo == r.memo || (r.memoID != nil && hasMuxedID(*r.memoID))
+	return r.memo == "" || row.Memo == r.memo || row.Memo == r.memoText || (r.memoID != nil && hasMuxedID(*r.memoID))
 }
 
-const omittedIssuerRowsNote = "An asset that the account itself issues is listed only if it is selected, or for a memo or muxed ID."
+// getIssuerRowsNote says which rows of the account's own assets a statement without filters omits.
+func (r *statementRequest) getIssuerRowsNote() string {
+	if r.hasRedemptions {
+		return "Of an asset that the account itself issues, only the redemptions are listed."
+	}
+	return "An asset that the account itself issues is listed only if it is selected, or for a memo or muxed ID."
+}
 
 // listNotes returns what the statement omits, in sentences for the reader. It is complete once the statement has been read.
 func (r *statementRequest) listNotes() (notes []string) {
@@ -59,7 +72,7 @@ func (r *statementRequest) listNotes() (notes []string) {
 	case r.selectsOwnAsset():
 		notes = append(notes, "An issuer has no balance of its own asset.", "What it issued is negative, and what returned is positive.")
 	case r.omitsIssuerRows && r.asset == "":
-		notes = append(notes, omittedIssuerRowsNote)
+		notes = append(notes, r.getIssuerRowsNote())
 	}
 	return append(notes, r.listContractNotes()...)
 }
@@ -102,7 +115,7 @@ func (r *statementRequest) listCSVNotes() []string {
 	case r.isSearch():
 		return append(notes, "Failed payments and claimable balances are listed only in JSON.")
 	case r.asset == "":
-		return append(notes, omittedIssuerRowsNote, "A SEP-41 token is listed only if it is selected.")
+		return append(notes, r.getIssuerRowsNote(), "A SEP-41 token is listed only if it is selected.")
 	default:
 		return notes
 	}
@@ -124,6 +137,9 @@ func (h *Handler) searchStatementLedgers(ctx context.Context, r *statementReques
 		return searchKey(index.NewMemoKey(account, r.memo))
 	case r.selectsOwnAsset():
 		return h.searchIssuerLedgers(ctx, r.asset, within)
+	case r.addsRedemptions(): // No key has the issuer of a burn's asset.
+		keys := []index.Key{index.NewAccountKey(account), index.NewAccountTopicKey(account), index.NewSymbolTopicKey(movement.EventBurn)}
+		return h.backend.SearchUnion(ctx, keys, within, index.Ascending, batchSize)
 	case r.asset != "" && r.asset != ledgerview.NativeAsset:
 		key := index.NewEntryKey(ledgerview.EncodeBalanceKey(account, r.asset))
 		return h.searchAccountLedgers(ctx, account, key, within, index.Ascending, batchSize)

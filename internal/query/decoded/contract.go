@@ -102,9 +102,9 @@ func describeBalanceChange(change *movement.Movement) Fields {
 	}
 	if change.Type == movement.TypeContractMint || change.Type == movement.TypeContractTransfer {
 		f["to"] = change.To.Unmux().String()
-	}
-	if change.To.IsMuxed {
-		f["destination_muxed_id"] = fmt.Sprint(change.To.MuxedID)
+		if change.To.IsMuxed {
+			f["destination_muxed_id"] = fmt.Sprint(change.To.MuxedID)
+		}
 	}
 	return f.setAsset("", change.Asset)
 }

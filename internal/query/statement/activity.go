@@ -33,7 +33,7 @@ type Row struct {
 	Amount         int64 // signed stroops
 	Balance        int64 // after the row
 	Counterparty   movement.Address
-	// Memo is the transaction's, if that names the account. A taker's memo says nothing to the owner of an offer.
+	// Memo is that of getOwnMemo, unless the event of a token has one for its recipient.
 	Memo string
 	// MuxedID is that of the account's own side.
 	MuxedID uint64
@@ -56,7 +56,9 @@ type Scope struct {
 	Account [32]byte
 	// HasIssuerRows adds the movements of the assets that the account issues.
 	HasIssuerRows bool
-	// IssuedAssetName, if not nil, adds that asset's contract events, which name the issuer only within CODE:ISSUER.
+	// HasRedemptions adds those of them that others pay to the account.
+	HasRedemptions bool
+	// IssuedAssetName, if not nil, adds the contract events with that text, since they name an issuer only within CODE:ISSUER.
 	IssuedAssetName []byte
 	// HasOtherPayments fills Activity.OtherPayments.
 	HasOtherPayments bool
@@ -79,7 +81,7 @@ type posting struct {
 // Activity is what one ledger did to one account. It does not retain the ledger.
 type Activity struct {
 	Ledger chain.Sequence
-	// OtherPayments holds the payments that were addressed to the account by a transaction that did not credit it.
+	// OtherPayments holds the payments that were addressed to the account, and that no row of their transaction shows as such.
 	OtherPayments []Row
 	// OmitsIssuerRows is true if Scope.HasIssuerRows would add a row.
 	OmitsIssuerRows bool
@@ -113,7 +115,7 @@ func ExtractActivity(scope Scope, ledger chain.Sequence, closeTime int64, transa
 			return nil, fmt.Errorf("ledger %d: %w", ledger, err)
 		}
 		template := Row{Ledger: ledger, CloseTime: closeTime, Hash: stored.Hash}
-		if template.Memo, err = getOwnMemo(stored.Envelope, scope.Account); err != nil {
+		if template.Memo, err = getOwnMemo(stored.Envelope, movement.NewAccountAddress(scope.Account)); err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", ledger, err)
 		}
 		tokenMovements, err := listOwnTokenMovements(movement.NewAccountAddress(scope.Account), stored, networkID)
@@ -131,7 +133,7 @@ func ExtractActivity(scope Scope, ledger chain.Sequence, closeTime int64, transa
 			activity.OtherPayments = append(activity.OtherPayments, rows...)
 		}
 		extractors = append(extractors, extractor{
-			activity, scope.Account, scope.HasIssuerRows, template, transaction.Movements, transaction.Changes,
+			activity, scope.Account, scope.HasIssuerRows, scope.HasRedemptions, template, transaction.Movements, transaction.Changes,
 		})
 		movementCount += len(transaction.Movements)
 	}
@@ -144,12 +146,14 @@ func ExtractActivity(scope Scope, ledger chain.Sequence, closeTime int64, transa
 	return activity, nil
 }
 
-func getOwnMemo(envelope []byte, account [32]byte) (string, error) {
+// getOwnMemo returns the memo of a transaction that names holder, since a taker's memo says nothing to the owner of an offer.
+// A contract has no offers, and a call that moves its balance has that balance in its footprint.
+func getOwnMemo(envelope []byte, holder movement.Address) (string, error) {
 	memo, err := ledgerview.GetMemo(envelope)
-	if memo == "" || err != nil {
-		return "", err
+	if memo == "" || err != nil || holder.IsContract() {
+		return memo, err
 	}
-	if isNamed, err := ledgerview.HasParticipant(envelope, account); !isNamed {
+	if isNamed, err := ledgerview.HasParticipant(envelope, holder.Key); !isNamed {
 		return "", err
 	}
 	return memo, nil
@@ -175,11 +179,12 @@ func (s step) precedes(other step) bool {
 // extractor consumes the movements and changes of one transaction, which are both ordered by step.
 type extractor struct {
 	*Activity
-	account       [32]byte
-	hasIssuerRows bool
-	template      Row
-	movements     []movement.Movement
-	changes       []ledgerview.Change
+	account        [32]byte
+	hasIssuerRows  bool
+	hasRedemptions bool
+	template       Row
+	movements      []movement.Movement
+	changes        []ledgerview.Change
 }
 
 // addSteps adds the remaining steps up to lastStage.
@@ -239,6 +244,11 @@ func (e *extractor) addStep(current step) {
 	}
 }
 
+// includesIssuerRow reports whether the scope has a movement of an asset that the account issues.
+func (e *extractor) includesIssuerRow(current *movement.Movement) bool {
+	return e.hasIssuerRows || (e.hasRedemptions && current.Event == movement.EventBurn)
+}
+
 // addMovement adds the account's sides of a movement, whose step made changes. An issuer has no balance of its own asset.
 func (e *extractor) addMovement(current *movement.Movement, changes []ledgerview.Change) {
 	isIssuer := current.Asset.IsIssuedBy(e.account)
@@ -252,7 +262,7 @@ func (e *extractor) addMovement(current *movement.Movement, changes []ledgerview
 	if !isDebit && !isCredit {
 		return
 	}
-	if isIssuer && !e.hasIssuerRows {
+	if isIssuer && !e.includesIssuerRow(current) {
 		e.OmitsIssuerRows = true
 		return
 	}

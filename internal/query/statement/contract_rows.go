@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -41,8 +42,8 @@ func ExtractContractActivity(scope ContractScope, ledger chain.Sequence, closeTi
 		stored := &transactions[index]
 		template := Row{Ledger: ledger, CloseTime: closeTime, Hash: stored.Hash}
 		tokenMovements, err := listOwnTokenMovements(scope.Holder, stored, networkID)
-		if err == nil && stored.IsContractTransaction && !scope.Holder.IsContract() {
-			template.Memo, err = getOwnMemo(stored.Envelope, scope.Holder.Key)
+		if err == nil && stored.IsContractTransaction {
+			template.Memo, err = getOwnMemo(stored.Envelope, scope.Holder)
 		}
 		if err == nil && stored.IsContractTransaction && !scope.Token.IsContract() {
 			err = activity.addAssetMovements(scope.Holder, stored, template, networkID)
@@ -93,7 +94,12 @@ func listOwnTokenMovements(holder movement.Address, stored *ledgerview.Transacti
 func appendTokenSides(postings []contractPosting, holder movement.Address, template Row,
 	current *movement.TokenMovement) []contractPosting {
 	template.Type, template.Token = current.Type, movement.NewContractAddress(current.Token)
-	return appendSides(postings, holder, contractPosting{template, current.Token, current.Amount}, current.From, current.To)
+	postings = appendSides(postings, holder, contractPosting{template, current.Token, current.Amount}, current.From, current.To)
+	if current.To.Unmux() == holder {
+		credit := &postings[len(postings)-1]
+		credit.Memo = cmp.Or(current.RecipientMemo, credit.Memo)
+	}
+	return postings
 }
 
 // appendSides appends the debit and the credit of a movement that are holder's.

@@ -9,11 +9,13 @@ import (
 	"ledgersync/internal/stellar/movement"
 )
 
-// The types of other payments: those that were addressed to the account by a transaction that did not credit it.
+// The types of other payments: those that were addressed to the account, and that no row of their transaction shows as such.
 const (
 	TypeFailedPayment movement.Type = "failed_payment"
 	// TypeFailedContractCall has no asset or amount, since only the execution of a call determines what it pays.
 	TypeFailedContractCall movement.Type = "failed_contract_call"
+	// TypeUnattributedContractCall names a muxed ID of the account, and has credited it without one. It has no asset or amount.
+	TypeUnattributedContractCall movement.Type = "unattributed_contract_call"
 	// TypeUnclaimedBalance is a claimable balance that names the account. It is the row's counterparty.
 	TypeUnclaimedBalance movement.Type = "unclaimed_balance"
 	// TypeClaimedBalance replaces TypeUnclaimedBalance once the account has claimed it. The row of the claim lacks the sender's memo.
@@ -22,37 +24,56 @@ const (
 	TypeRemovedBalance movement.Type = "balance_taken_by_another"
 )
 
-// listOtherPayments returns the other payments of transaction to account. template has the fields of the transaction.
+// listOtherPayments returns the other payments of transaction to account, one for each of its muxed IDs that an operation names.
+// template has the fields of the transaction.
 func listOtherPayments(account [32]byte, transaction *movement.Transaction, template Row) (rows []Row, err error) {
 	template.HasNoBalance = true
-	for index, operation := range transaction.Envelope.Operations() {
-		if transaction.Result.Successful() && operation.Body.CreateClaimableBalanceOp == nil {
-			continue
-		}
+	for index := range transaction.Envelope.Operations() {
 		row := template
 		row.OperationIndex, row.Counterparty = index, transaction.GetOperationSource(index)
-		recipients := describeFailedPayment(&operation.Body, &row)
-		if operation.Body.InvokeHostFunctionOp != nil && !row.Counterparty.IsAccount(account) {
-			row.Type = TypeFailedContractCall
-			if recipients, err = listNamedAccounts(transaction.Stored.Envelope); err != nil {
-				return nil, err
-			}
+		recipients, err := describeOtherPayment(account, transaction, &row)
+		if err != nil {
+			return nil, err
 		}
 		recipients = slices.DeleteFunc(recipients, func(recipient movement.Address) bool { return !recipient.IsAccount(account) })
-		if len(recipients) == 0 {
-			continue
-		}
 		// A contract call may name the account both with and without a muxed ID.
-		recipient := recipients[max(slices.IndexFunc(recipients, func(recipient movement.Address) bool { return recipient.IsMuxed }), 0)]
-		row.MuxedID, row.IsMuxed = recipient.MuxedID, recipient.IsMuxed
-		for _, applied := range transaction.Movements {
-			if applied.OperationIndex == index {
-				row.Type, row.Counterparty = TypeUnclaimedBalance, applied.To
+		needsMuxedID := row.Type == TypeUnattributedContractCall ||
+			slices.ContainsFunc(recipients, func(recipient movement.Address) bool { return recipient.IsMuxed })
+		isListed := map[movement.Address]bool{}
+		for _, recipient := range recipients {
+			if !isListed[recipient] && recipient.IsMuxed == needsMuxedID {
+				isListed[recipient], row.MuxedID, row.IsMuxed = true, recipient.MuxedID, recipient.IsMuxed
+				rows = append(rows, row)
 			}
 		}
-		rows = append(rows, row)
 	}
 	return rows, nil
+}
+
+// describeOtherPayment completes row for the operation row.OperationIndex, and returns the addresses for which it is another payment.
+func describeOtherPayment(account [32]byte, transaction *movement.Transaction, row *Row) ([]movement.Address, error) {
+	body := &transaction.Envelope.Operations()[row.OperationIndex].Body
+	isCall, isSuccessful := body.InvokeHostFunctionOp != nil, transaction.Result.Successful()
+	isUnattributedCredit := func(current movement.Movement) bool {
+		return current.OperationIndex == row.OperationIndex && current.To == movement.NewAccountAddress(account)
+	}
+	switch {
+	case isCall && !isSuccessful && !row.Counterparty.IsAccount(account):
+		row.Type = TypeFailedContractCall
+		return listNamedAccounts(transaction.Stored.Envelope)
+	case isCall && slices.ContainsFunc(transaction.Movements, isUnattributedCredit):
+		row.Type, row.Memo = TypeUnattributedContractCall, "" // A search for the memo finds the credit itself.
+		return listNamedAccounts(transaction.Stored.Envelope)
+	case isSuccessful && body.CreateClaimableBalanceOp == nil:
+		return nil, nil
+	}
+	recipients := describeFailedPayment(body, row)
+	for _, applied := range transaction.Movements {
+		if applied.OperationIndex == row.OperationIndex {
+			row.Type, row.Counterparty = TypeUnclaimedBalance, applied.To
+		}
+	}
+	return recipients, nil
 }
 
 // describeFailedPayment sets the type, asset and amount of row for a classic operation that pays, and returns its recipients.

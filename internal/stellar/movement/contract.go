@@ -81,12 +81,34 @@ func GetField(structure xdr.ScVal, name xdr.ScSymbol) xdr.ScVal {
 	return xdr.ScVal{}
 }
 
+// muxedIDField is the key of the recipient's muxed ID or memo in the data of an event.
+const muxedIDField = "to_muxed_id"
+
 // parseEventData reads the data of a transfer, mint, burn or clawback: an amount, or a map with one. Either result may be nil.
 func parseEventData(data xdr.ScVal) (amount *xdr.Int128Parts, muxedID *xdr.Uint64) {
 	if data.I128 != nil {
 		return data.I128, nil
 	}
-	return GetField(data, "amount").I128, GetField(data, "to_muxed_id").U64
+	return GetField(data, "amount").I128, GetField(data, muxedIDField).U64
+}
+
+// findBurnRecipient returns issuer, with the muxed ID that the operation has passed to the function transfer of assetContract.
+// That contract emits a transfer to its issuer as a burn, without the ID. The ID of a nested call stays unknown: its
+// arguments are at most in an authorization entry, and whoever submits a transaction can add entries that no call uses.
+func (c *operationContext) findBurnRecipient(assetContract xdr.ContractId, issuer Address) Address {
+	operation := c.Envelope.Operations()[c.index].Body.InvokeHostFunctionOp
+	if operation == nil || operation.HostFunction.InvokeContract == nil { // VisitSummaries decodes no call.
+		return issuer
+	}
+	call := operation.HostFunction.InvokeContract
+	isTransfer := call.FunctionName == EventTransfer && len(call.Args) == 3
+	if !isTransfer || newEventAddress(&call.ContractAddress) != NewContractAddress(assetContract) {
+		return issuer
+	}
+	if recipient := newEventAddress(call.Args[1].Address); recipient.Unmux() == issuer {
+		return recipient
+	}
+	return issuer
 }
 
 // addContractMovement reads an event of an asset contract. Before protocol 23, a
@@ -112,7 +134,7 @@ func (c *operationContext) addContractMovement(event *xdr.ContractEvent) {
 	case EventMint:
 		added = c.addTransfer(TypeContractMint, asset, issuer, holder, amount)
 	case EventBurn:
-		added = c.addTransfer(TypeContractBurn, asset, holder, issuer, amount)
+		added = c.addTransfer(TypeContractBurn, asset, holder, c.findBurnRecipient(*event.ContractId, issuer), amount)
 	case EventClawback:
 		added = c.addTransfer(TypeContractClawback, asset, holder, issuer, amount)
 		added.Event = EventClawback

@@ -62,7 +62,8 @@ func (m *muxedAccount) decode(data []byte) (rest []byte) {
 }
 
 // VisitSummaries calls visit with each transaction of a ledger with meta, until it returns an error. It also fills finalEntries,
-// which may be nil. It is for a caller that only checks the transactions, whose movements and changes are those of Parse.
+// which may be nil. It is for a caller that only checks the transactions, whose movements and changes are those of Parse,
+// except that the recipient of a contract's burn has no muxed ID.
 //
 // Envelope may have only the sources, the fees, the sequence number and the type of each operation, and the bodies on which
 // movements depend. Result may have only the fee, whether it is a success, the results on which they depend, and the IDs of new offers.

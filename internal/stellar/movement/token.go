@@ -2,6 +2,7 @@ package movement
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"math/big"
 
@@ -25,6 +26,8 @@ type TokenMovement struct {
 	Token    chain.Hash // the ID of its contract
 	From, To Address    // a mint has no From, and a burn or a clawback no To
 	Amount   *big.Int   // in the token's smallest unit
+	// RecipientMemo is a to_muxed_id that is a string, or in base64 one that is bytes, as ledgerview.GetMemo gives a memo.
+	RecipientMemo string
 }
 
 // ListTokenMovements returns the movements of SEP-41 tokens in the events of a transaction, which may have no meta.
@@ -54,23 +57,26 @@ func ListTokenMovements(stored *ledgerview.Transaction, key *[32]byte, networkID
 	return movements, nil
 }
 
-// parseTokenEvent accepts both versions of SEP-41. In the first, a mint and a clawback name the administrator before the holder.
+// parseTokenEvent accepts both versions of SEP-41. In the first, a mint and a clawback name the administrator before the holder,
+// and the data is never a map. In the second, any further topics may follow the holder.
 func parseTokenEvent(event *xdr.ContractEvent, networkID chain.Hash) (_ TokenMovement, isMovement bool) {
 	topics := event.Body.V0.Topics
 	if event.ContractId == nil || len(topics) < 2 || topics[0].Sym == nil {
 		return TokenMovement{}, false
 	}
 	first, second := newEventAddress(topics[1].Address), Address{}
-	holder := first
-	if len(topics) > 2 && topics[2].Address != nil { // The first is then the administrator, even if this one cannot hold a token.
+	holder, data := first, event.Body.V0.Data
+	if len(topics) > 2 && topics[2].Address != nil {
 		second = newEventAddress(topics[2].Address)
-		holder = second
+		if data.I128 != nil { // The first is then the administrator, even if the second cannot hold a token.
+			holder = second
+		}
 	}
-	amount, muxedID := parseEventData(event.Body.V0.Data)
+	amount, muxedID := parseEventData(data)
 	if _, isAssetEvent := getEventAsset(event, networkID); isAssetEvent || amount == nil || first.Kind == 0 {
 		return TokenMovement{}, false
 	}
-	parsed := TokenMovement{Token: chain.Hash(*event.ContractId), Amount: ConvertInt128(*amount)}
+	parsed := TokenMovement{Token: chain.Hash(*event.ContractId), Amount: ConvertInt128(*amount), RecipientMemo: parseRecipientMemo(data)}
 	switch *topics[0].Sym {
 	case EventTransfer:
 		parsed.Type, parsed.From, parsed.To = TypeTokenTransfer, first, second.setMuxedID(muxedID)
@@ -83,4 +89,15 @@ func parseTokenEvent(event *xdr.ContractEvent, networkID chain.Hash) (_ TokenMov
 		parsed.Type, parsed.From = TypeTokenClawback, holder
 	}
 	return parsed, parsed.From.Kind != 0 || parsed.To.Kind != 0
+}
+
+func parseRecipientMemo(data xdr.ScVal) string {
+	switch value := GetField(data, muxedIDField); {
+	case value.Str != nil:
+		return string(*value.Str)
+	case value.Bytes != nil:
+		return base64.StdEncoding.EncodeToString(*value.Bytes)
+	default:
+		return ""
+	}
 }
