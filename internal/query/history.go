@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -60,6 +61,15 @@ func parseCursor(text string) (toid.ID, error) {
 		return cursor, nil
 	}
 	return toid.ID{}, newCursorError(text)
+}
+
+// parseBoolean returns false for an absent parameter.
+func parseBoolean(parameters url.Values, name string) (bool, error) {
+	text := parameters.Get(name)
+	if text != "" && text != "true" && text != "false" {
+		return false, newArgumentError("%s is %.40q, expected true or false", name, text)
+	}
+	return text == "true", nil
 }
 
 func parseHistoryRequest(request *http.Request) (_ *historyRequest, err error) {

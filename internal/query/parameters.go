@@ -23,15 +23,6 @@ func parseInteger(name, text string, maxValue uint64) (uint64, error) {
 	return value, nil
 }
 
-// parseBoolean returns false for an absent parameter.
-func parseBoolean(parameters url.Values, name string) (bool, error) {
-	text := parameters.Get(name)
-	if text != "" && text != "true" && text != "false" {
-		return false, newArgumentError("%s is %.40q, expected true or false", name, text)
-	}
-	return text == "true", nil
-}
-
 func parseSequence(name, text string) (chain.Sequence, error) {
 	value, err := parseInteger(name, text, math.MaxUint32)
 	return chain.Sequence(value), err

@@ -45,6 +45,7 @@ type TokenMovementRow struct {
 	Sender               *string  `parquet:"sender,dict"`
 	Recipient            *string  `parquet:"recipient,dict"`
 	RecipientMuxedID     *uint64  `parquet:"recipient_muxed_id"`
+	RecipientMemo        *string  `parquet:"recipient_memo"`
 }
 
 // addMovements numbers the movements of each operation, and the fee and its refunds, from 1.
@@ -98,6 +99,7 @@ func (b *rowBuilder) addTokenMovements(transaction *TransactionRow, movements []
 			Ledger: transaction.Ledger, ClosedAtMilliseconds: transaction.ClosedAtMilliseconds, Type: string(current.Type),
 			Token: movement.NewContractAddress(current.Token).String(), Amount: convertLargeAmount(current.Amount),
 			Sender: formatParty(current.From), Recipient: formatParty(current.To), RecipientMuxedID: getMuxedID(current.To),
+			RecipientMemo: omitEmpty(sanitizeText(current.RecipientMemo)),
 		}
 		if row.Amount == nil {
 			row.OversizedAmount = new(current.Amount.String())

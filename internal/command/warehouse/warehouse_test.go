@@ -109,14 +109,15 @@ func TestDuckDBReadsExtremeAmountsAndTextThatIsNotUTF8(t *testing.T) {
 			{Asset: asset, To: movement.Address{Kind: recipient.Kind, IsMuxed: true}},
 		})
 		builder.addTokenMovements(&builder.transactions[0], []movement.TokenMovement{
-			{Amount: big.NewInt(-20)}, {Amount: new(big.Int).Neg(decimalLimit)},
+			{Amount: big.NewInt(-20), RecipientMemo: "a\xff"}, {Amount: new(big.Int).Neg(decimalLimit)},
 		})
 		require.NoError(t, writer.writeRows())
 	})
 	requireRows(t, directory, "SELECT memo, hex(memo_bytes) FROM 'transactions.parquet' WHERE memo IS DISTINCT FROM ''",
 		"NULL|NULL\na\ufffdé|61FF00C3A9")
 	requireRows(t, directory, "SELECT DISTINCT details->>'name', result_code FROM 'operations.parquet'", "\"\ufffd|NULL")
-	requireRows(t, directory, "SELECT amount, length(oversized_amount) FROM 'token_movements.parquet'", "-20|NULL\nNULL|40")
+	requireRows(t, directory, "SELECT amount, length(oversized_amount), recipient_memo FROM 'token_movements.parquet'",
+		"-20|NULL|a\ufffd\nNULL|40|NULL")
 	requireRows(t, directory, "SELECT asset[:2], amount, oversized_amount, recipient_muxed_id, credits_recipient FROM 'movements.parquet'",
 		"A\ufffd|922337203685.4775807|NULL|18446744073709551615|true\n"+
 			"A\ufffd|9999999999999999999999999999999.9999999|NULL|NULL|false\n"+
