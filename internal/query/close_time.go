@@ -34,6 +34,20 @@ func (h *Handler) readCloseTimes(ctx context.Context, sequence chain.Sequence) (
 	return closeTime, closeTime.Add(time.Second), err
 }
 
+// findWatermarkForTime returns the watermark. Without a quorum, an earlier one suffices if it closed after at.
+func (h *Handler) findWatermarkForTime(ctx context.Context, at time.Time) (chain.Watermark, error) {
+	watermark, quorumError := h.getSyncedWatermark(ctx)
+	reported := h.backend.GetReportedLedger()
+	if quorumError == nil || reported < firstClosedLedger {
+		return watermark, quorumError
+	}
+	closeTime, _, err := h.readCloseTimes(ctx, reported)
+	if err != nil || closeTime.Unix() <= at.Unix() {
+		return watermark, quorumError
+	}
+	return chain.Watermark{Ledger: reported, CloseTime: closeTime.Unix()}, nil
+}
+
 // findLedgerByTime returns the last ledger that closed by the time of bound, unless one above the watermark may have.
 func (h *Handler) findLedgerByTime(ctx context.Context, bound ledgerBound, watermark chain.Watermark) (sequence chain.Sequence, err error) {
 	at := *bound.time

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stellar/go-stellar-sdk/keypair"
 
@@ -135,6 +136,29 @@ func TestReadiness(t *testing.T) {
 			t.Errorf("%+v: expected %d, actual %d", test.reply, test.statusCode, actual)
 		}
 	}
+}
+
+func TestNodeWithoutAnEngineStaysReadyWhileACheckpointIsPublished(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, nodeOptions{hasNoMeta: true})
+	node.changeLeaderReply(func(reply *protocol.WatermarkReply) {
+		reply.Following, reply.Target = true, reply.Target+chain.CheckpointLedgers
+	})
+	node.requireStatus("/readyz", http.StatusOK)
+	node.changeLeaderReply(func(reply *protocol.WatermarkReply) { reply.State = protocol.StateSyncing })
+	node.requireStatus("/readyz", http.StatusServiceUnavailable)
+}
+
+func TestOldTimeIsResolvedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, nodeOptions{})
+	getPath := func(sequence chain.Sequence) string {
+		return "/v1/accounts/" + node.getRootAddress() + "?at=" + time.Unix(node.getCloseTime(t, sequence), 0).UTC().Format(time.RFC3339)
+	}
+	expected := node.requireStatus(getPath(100), http.StatusOK).body
+	node.leaderReply.Store(nil)
+	requireEqual(t, string(expected), string(node.requireStatus(getPath(100), http.StatusOK).body))
+	node.requireStatus(getPath(testWatermark+1), http.StatusServiceUnavailable)
 }
 
 func TestNodeWithoutQuorumServesOnlyStitchedData(t *testing.T) {

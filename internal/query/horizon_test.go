@@ -271,6 +271,17 @@ func TestDescendingCursorOfANodeThatIsAheadSkipsNoLedger(t *testing.T) {
 	node.openStream(getPath(204 << 32)).requireIDs([]string{fmt.Sprint(203 << 32), fmt.Sprint(202 << 32)})
 }
 
+func TestFullPageThatEndsAtAGapIsAnswered(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, nodeOptions{missingLedger: 128})
+	payments := node.listClassicPayments(t, 127)
+	last := payments[len(payments)-1]
+	records := node.listRecords(fmt.Sprint("/payments?limit=1&cursor=", int64(last.ledger)<<32))
+	require.Len(t, records, 1)
+	require.Equal(t, selectPaymentIDs(payments, "", last.ledger)[0], records[0].PagingToken)
+	node.requireStatus(fmt.Sprint("/horizon/payments?limit=1&cursor=", 128<<32), http.StatusServiceUnavailable)
+}
+
 // startNodeWithDataEntries returns the path of an account that has an entry for each of names, with that name as its value.
 func startNodeWithDataEntries(t *testing.T, names ...string) (node *testNode, accountPath string) {
 	c := newScriptedChain(t)

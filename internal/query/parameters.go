@@ -106,9 +106,13 @@ func (h *Handler) resolveUpperBound(ctx context.Context, bound ledgerBound) (cha
 	if bound.ledger != 0 {
 		return bound.ledger, h.backend.CheckSynced(ctx, bound.ledger)
 	}
-	watermark, err := h.getSyncedWatermark(ctx)
-	if err != nil || bound.time == nil {
+	if bound.time == nil {
+		watermark, err := h.getSyncedWatermark(ctx)
 		return watermark.Ledger, err
+	}
+	watermark, err := h.findWatermarkForTime(ctx, *bound.time)
+	if err != nil {
+		return 0, err
 	}
 	sequence, err := h.findLedgerByTime(ctx, bound, watermark)
 	if sequence < firstClosedLedger {

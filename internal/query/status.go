@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -53,11 +54,17 @@ func (h *Handler) getReadiness(ctx context.Context, _ *http.Request) (any, error
 		return nil, newUnavailableError("%s", reply.NotCurrent)
 	case reply.State != protocol.StateSynced:
 		return nil, newUnavailableError("state is %s, expected %s", reply.State, protocol.StateSynced)
-	case reply.Following && lag > maxReadyLagLedgers:
+	case reply.Following && lag > maxReadyLagLedgers && !h.syncsWholeCheckpoints():
 		return nil, newUnavailableError("watermark %d is %d ledgers behind the tip, the limit is %d",
 			reply.Watermark.Ledger, lag, maxReadyLagLedgers)
 	}
 	return probeReply{"ready"}, nil
+}
+
+// syncsWholeCheckpoints reports whether the node waits for the mirrors at each checkpoint. Only the state then limits its lag.
+func (h *Handler) syncsWholeCheckpoints() bool {
+	identity, err := h.backend.GetIdentity()
+	return err == nil && !engine.ComputesState(identity.Engine)
 }
 
 // watermarkReply says where the node's history ends, and so what a "latest" or "not found" covers.

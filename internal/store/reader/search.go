@@ -172,8 +172,12 @@ func (r *Reader) SearchUnion(ctx context.Context, keys []index.Key, within chain
 			return
 		}
 		remaining := chain.Range{First: max(within.First, 1), Last: within.Last}
-		for limit := min(max(batchSize, 1), maxSearchBatchSize); ; limit = min(2*limit, maxSearchBatchSize) {
+		for limit, maxLimit := min(max(batchSize, 1), maxSearchBatchSize), maxSearchBatchSize; ; limit = min(2*limit, maxLimit) {
 			batch, err := r.searchBatch(ctx, &searchRequest{Keys: keys, Within: remaining, Order: order, Limit: limit})
+			if err != nil && limit > 1 && len(batch) > 0 { // The batch may reach a gap, and the caller may need only the ledgers before it.
+				maxLimit = 1
+				continue
+			}
 			if err != nil {
 				yield(0, err)
 				return
