@@ -116,9 +116,6 @@ func (l *leader) buildWatermarkReply(now time.Time) *protocol.WatermarkReply {
 	}
 	if reply.Following {
 		reply.NotCurrent = l.tip.DescribeDoubt(now)
-		if reply.NotCurrent == "" && reply.State != protocol.StateSynced {
-			reply.NotCurrent = fmt.Sprintf("state is %s, expected %s", reply.State, protocol.StateSynced)
-		}
 	}
 	if ranges := l.prefix.ListUnavailableRanges(l.reported.Ledger, 1); len(ranges) > 0 {
 		reply.NotCurrent = fmt.Sprintf("state is %s: no connected store has ledgers %s", protocol.StateRepairing, ranges[0])

@@ -16,6 +16,7 @@ func startSyncedStore(t *testing.T, isFollowing bool) (*testStore, protocol.Wate
 	s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
 	if isFollowing {
 		s.cluster.commit(addNetwork)
+		s.waitForRecord()
 	}
 	record := s.cluster.record.Load()
 	condition := protocol.WatermarkReply{
@@ -54,6 +55,7 @@ func TestHistoryDoesNotEndBelowAClosedLedger(t *testing.T) {
 	runSubtest(t, "the ledger is settled before the leader's poll", func(t *testing.T) {
 		s, _ := startSyncedStore(t, true)
 		s.cluster.commit(func(record *protocol.Record) { record.Stitched.Ledger = 64 })
+		s.waitForRecord()
 		require.Contains(t, s.findHistoryEnd().Doubt, "has closed ledger 64")
 	})
 	runSubtest(t, "the ledger arrives, and the target rises again", func(t *testing.T) {
@@ -75,6 +77,21 @@ func TestHistoryDoesNotEndBelowAClosedLedger(t *testing.T) {
 		s.cluster.condition.Store(&condition)
 		s.applyState(protocol.StoreState{Condition: &condition})
 		s.requireHistoryEnd(127)
+	})
+}
+
+func TestRequestWaitsForANewLeaderToCatchUp(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		s, synced := startSyncedStore(t, true)
+		starting, syncing := synced, synced
+		starting.State, starting.NotCurrent = protocol.StateStarting, "the network has not answered yet"
+		syncing.State, syncing.Target = protocol.StateSyncing, 64
+		s.cluster.condition.Store(&starting)
+		time.AfterFunc(time.Second, func() { s.cluster.condition.Store(&syncing) })
+		time.AfterFunc(2*time.Second, func() { s.cluster.condition.Store(&synced) })
+		s.requireHistoryEnd(63)
+		s.cluster.condition.Store(&syncing)
+		require.Contains(t, s.findHistoryEnd().Doubt, "state is syncing")
 	})
 }
 

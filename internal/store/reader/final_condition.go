@@ -25,7 +25,7 @@ func (r *Reader) getLastCondition() protocol.WatermarkReply {
 // A store that was absent at the end of the sync can then end history while the coordinators are down.
 func (r *Reader) FetchFinalCondition(ctx context.Context) {
 	previous, record := r.condition.Load(), r.record.Load()
-	if !r.isLeaderAbsent() || len(record.Settings.NetworkURLs) > 0 || isFinal(new(r.getLastCondition()), record) {
+	if !r.isLeaderAbsent() || hasNetwork(record) || isFinal(new(r.getLastCondition()), record) {
 		return
 	}
 	local, err := r.getLocal()

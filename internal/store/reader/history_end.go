@@ -16,6 +16,9 @@ const (
 	closedLedgerTimeout = 12 * protocol.HeartbeatInterval
 	// closedLedgerPollInterval separates the atomic reads of the reported ledger during that wait.
 	closedLedgerPollInterval = protocol.HeartbeatInterval / 50
+	// catchUpPollInterval separates the calls to a leader that is catching up, by at most maxCatchUpLedgers.
+	catchUpPollInterval = protocol.HeartbeatInterval / 5
+	maxCatchUpLedgers   = 32
 )
 
 // HistoryEnd says whether history ends at the watermark.
@@ -35,17 +38,20 @@ type HistoryEnd struct {
 // watermark covers every ledger that the node knew to be closed at the start of the call, and that its tip was recent then.
 // It is linearizable, and fails only without a quorum.
 func (r *Reader) FindHistoryEnd(ctx context.Context) (HistoryEnd, error) {
-	record, err := r.readRecord(ctx)
+	evidence, err := r.fetchEvidence(ctx)
+	deadline := time.Now().Add(closedLedgerTimeout + r.options.Group.GetLinkDelay())
+	for err == nil && isLeaderCatchingUp(&evidence) && time.Now().Before(deadline) {
+		resume := admission.Suspend(ctx)
+		wait.Sleep(ctx, catchUpPollInterval)
+		resume()
+		evidence, err = r.fetchEvidence(ctx)
+	}
 	if err != nil {
 		return HistoryEnd{}, err
 	}
-	evidence := r.fetchEvidence(ctx, record)
 	end := HistoryEnd{
-		Watermark: record.Watermark, Doubt: describeDoubt(&evidence), Target: max(evidence.Target, record.Stitched.Ledger),
+		Watermark: evidence.Watermark, Doubt: describeDoubt(&evidence), Target: max(evidence.Target, r.record.Load().Stitched.Ledger),
 		IsFollowing: evidence.Following, IsHalted: evidence.State == protocol.StateHalted, HasLeader: !r.isLeaderAbsent(),
-	}
-	if evidence.Watermark.Ledger > end.Watermark.Ledger {
-		end.Watermark = evidence.Watermark
 	}
 	if evidence.HasOnlyGap {
 		end.Gap = evidence.NotCurrent
@@ -54,7 +60,7 @@ func (r *Reader) FindHistoryEnd(ctx context.Context) (HistoryEnd, error) {
 		return end, nil
 	}
 	if end.Gap == "" { // A gap stops the watermark.
-		if end.Watermark, err = r.waitForWatermark(ctx, end.Target); err != nil {
+		if end.Watermark, err = r.waitForWatermark(ctx, end.Target, deadline); err != nil {
 			return HistoryEnd{}, err
 		}
 	}
@@ -77,31 +83,63 @@ func describeDoubt(evidence *protocol.WatermarkReply) string {
 	return ""
 }
 
-// fetchEvidence returns a condition that held during this call. One from the session may have waited in a buffer or behind a blocked
-// write for any time, so it counts only if it is final. Otherwise the leader is asked.
-func (r *Reader) fetchEvidence(ctx context.Context, record *protocol.Record) protocol.WatermarkReply {
-	last := r.getLastCondition()
-	if isFinal(&last, record) {
-		return last
+// isLeaderCatchingUp reports whether the state is about to be synced. A new leader first needs a tip, and a watermark that equals it.
+func isLeaderCatchingUp(evidence *protocol.WatermarkReply) bool {
+	watermark := evidence.Watermark.Ledger
+	if !evidence.Following || watermark == 0 || evidence.Target > watermark+maxCatchUpLedgers {
+		return false
 	}
-	if !r.isLeaderAbsent() {
-		resume := admission.Suspend(ctx)
-		evidence, err := r.GetCondition(ctx)
-		resume()
-		if err == nil {
-			return evidence
+	return evidence.State == protocol.StateStarting || (evidence.State == protocol.StateSyncing && evidence.NotCurrent == "")
+}
+
+// fetchEvidence returns a linearizable watermark, with a condition that held for it during this call. A condition from
+// the session may have waited in a buffer or behind a blocked write for any time, so it counts only if it is final.
+func (r *Reader) fetchEvidence(ctx context.Context) (protocol.WatermarkReply, error) {
+	isLeaderAskedFirst := hasNetwork(r.record.Load()) // No condition is final then, and the leader reads the record itself.
+	if isLeaderAskedFirst {
+		if evidence, isAnswered := r.askLeader(ctx); isAnswered {
+			return evidence, nil
 		}
 	}
-	return protocol.WatermarkReply{
-		State: last.State, Target: last.Target, Following: len(record.Settings.NetworkURLs) > 0,
+	record, err := r.readRecord(ctx)
+	if err != nil {
+		return protocol.WatermarkReply{}, err
+	}
+	last := r.getLastCondition()
+	if isFinal(&last, record) {
+		return last, nil
+	}
+	if !isLeaderAskedFirst {
+		if evidence, isAnswered := r.askLeader(ctx); isAnswered {
+			return evidence, nil
+		}
+	}
+	unconfirmed := protocol.WatermarkReply{
+		Watermark: record.Watermark, Target: last.Target, Following: hasNetwork(record),
 		NotCurrent: "no leading coordinator has confirmed the state of the node to this store",
 	}
+	if last.State == protocol.StateHalted {
+		unconfirmed.State = last.State
+	}
+	return unconfirmed, nil
 }
+
+// askLeader drops the error of the call, which may hold addresses.
+func (r *Reader) askLeader(ctx context.Context) (evidence protocol.WatermarkReply, isAnswered bool) {
+	if r.isLeaderAbsent() {
+		return evidence, false
+	}
+	defer admission.Suspend(ctx)()
+	evidence, err := r.GetCondition(ctx)
+	return evidence, err == nil
+}
+
+func hasNetwork(record *protocol.Record) bool { return len(record.Settings.NetworkURLs) > 0 }
 
 // isFinal reports whether condition says that the history of a node without a network ends at the watermark of record.
 // It needs no clock: only a network or a new leader, with other trusted hashes, can raise the target, and record names both.
 func isFinal(condition *protocol.WatermarkReply, record *protocol.Record) bool {
-	if condition.Following || len(record.Settings.NetworkURLs) > 0 {
+	if condition.Following || hasNetwork(record) {
 		return false
 	}
 	isOfRecord := condition.Epoch == record.Epoch && condition.Watermark == record.Watermark
@@ -114,9 +152,9 @@ func (r *Reader) isLeaderAbsent() bool {
 	return condition == nil || (!condition.endTime.IsZero() && time.Since(condition.endTime) > leaderTimeout)
 }
 
-// waitForWatermark returns the watermark once it has reached ledger, or after closedLedgerTimeout.
-func (r *Reader) waitForWatermark(ctx context.Context, ledger chain.Sequence) (chain.Watermark, error) {
-	waitContext, cancel := context.WithTimeout(ctx, closedLedgerTimeout+r.options.Group.GetLinkDelay())
+// waitForWatermark returns the watermark once it has reached ledger, or at deadline.
+func (r *Reader) waitForWatermark(ctx context.Context, ledger chain.Sequence, deadline time.Time) (chain.Watermark, error) {
+	waitContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	resume := admission.Suspend(ctx)
 	for r.GetReportedLedger() < ledger && waitContext.Err() == nil {

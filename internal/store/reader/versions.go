@@ -71,7 +71,9 @@ func confirmHits(hits []Hit, versions []EntryVersion) (confirmed []EntryVersion,
 	}
 	for _, hit := range hits {
 		candidates := byEntry[index.Entry{Key: hit.Key, Ledger: hit.Ledger}]
-		matches := func(version EntryVersion) bool { return hit.LedgerKey == nil || bytes.Equal(version.Key, hit.LedgerKey) }
+		matches := func(version EntryVersion) bool {
+			return hit.LedgerKey == nil || bytes.Equal(version.Key, hit.LedgerKey)
+		}
 		if i := slices.IndexFunc(candidates, matches); i >= 0 {
 			confirmed = append(confirmed, candidates[i])
 		} else {

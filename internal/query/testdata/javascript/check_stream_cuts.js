@@ -40,7 +40,10 @@ function readStream(offset) {
           queueMicrotask(close);
         }
       },
-      onerror: (/** @type {any} */ event) => event.status && reject(new Error(`offset ${offset}: status ${event.status}`)),
+      onerror: (/** @type {any} */ event) => {
+        const isServerGone = event.message?.startsWith("connect ");
+        if (event.status || isServerGone) reject(new Error(`offset ${offset}: ${event.status ?? event.message}`));
+      },
     });
   });
 }
