@@ -72,7 +72,7 @@ func startAccessCluster(t *testing.T) *accessCluster {
 		c.status, _ = getNodeStatus(t.Context(), c.getQueryURL())
 		return c.status != nil && c.status.State == protocol.StateSynced
 	})
-	c.credentials, err = transport.LoadCredentials(filepath.Join(c.directory, config.SecretFileName))
+	c.credentials, err = transport.LoadCredentials(filepath.Join(c.directory, syncSecretFileName))
 	require.NoError(t, err)
 	return c
 }
@@ -163,7 +163,7 @@ func requirePrivateFiles(t *testing.T, directory string, text []byte, minCount i
 }
 
 func (c *accessCluster) testKeyModes(t *testing.T) {
-	secret, err := os.ReadFile(filepath.Join(c.directory, config.SecretFileName))
+	secret, err := os.ReadFile(filepath.Join(c.directory, syncSecretFileName))
 	require.NoError(t, err)
 	requirePrivateFiles(t, c.directory, secret, 1)
 	requirePrivateFiles(t, c.directory, []byte("PRIVATE KEY"), 0)

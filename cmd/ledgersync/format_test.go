@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ledgersync/internal/command/config"
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
@@ -125,7 +124,7 @@ func TestCurrentFormatHasAStoredNode(t *testing.T) {
 	directory := t.TempDir()
 	summary := startSync(t, directory, generatortest.Generate(t, 703, 0.5), "--exit-when-synced").requireExit(t, exitSuccess)
 	var errs []error
-	for _, transient := range []string{"logs", "buckets", "worker-0", "worker-1", "endpoints.json", "run-secret", config.SecretFileName} {
+	for _, transient := range []string{"logs", "buckets", "worker-0", "worker-1", "endpoints.json", syncSecretFileName} {
 		errs = append(errs, os.RemoveAll(filepath.Join(directory, transient)))
 	}
 	file, err := os.OpenFile(filepath.Join("testdata", name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)

@@ -11,6 +11,8 @@ import (
 	"ledgersync/internal/sim/generator/generatortest"
 )
 
+const syncSecretFileName = "run-secret"
+
 func TestSyncKeepsItsReplicasWithoutItsLayout(t *testing.T) {
 	t.Parallel()
 	source, directory := generatortest.Generate(t, 255, 1), t.TempDir()

@@ -231,7 +231,7 @@ func (l *leader) addSurvivalStatus(now time.Time, status *protocol.Status) {
 	}
 	for _, coordinator := range status.Coordinators {
 		node.Members = append(node.Members, survival.Member{
-			Role: consensus.RoleCoordinator, Name: coordinator.Name, Zone: coordinator.Zone, IsConnected: coordinator.Connected,
+			Name: coordinator.Name, Zone: coordinator.Zone, IsConnected: coordinator.Connected,
 			CanVote: coordinator.Connected && !l.replicas.HasFailure(coordinator.Name),
 		})
 	}

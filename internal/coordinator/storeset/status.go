@@ -8,7 +8,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/survival"
 	"ledgersync/internal/wire/protocol"
 )
@@ -107,7 +106,7 @@ func (s *Set) ListMembers() (members []survival.Member) {
 		store := s.members[name]
 		isConnected := s.getSession(name) != nil
 		members = append(members, survival.Member{
-			Role: consensus.RoleStore, Name: name, Zone: store.Zone, IsConnected: isConnected,
+			IsStore: true, Name: name, Zone: store.Zone, IsConnected: isConnected,
 			CanVote: isConnected && !store.HasFailingDisk, IsWritable: s.isWritable(store), IsDraining: store.Draining,
 			StoredBytes: int64(store.StoredBytes), AvailableBytes: s.prefix.Table.GetAvailableBytes(store.Store),
 		})

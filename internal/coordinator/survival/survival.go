@@ -8,7 +8,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"ledgersync/internal/consensus"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -17,8 +16,8 @@ const minDomainCount = 3
 
 // Member is a store or a configured coordinator, connected or not.
 type Member struct {
-	Role consensus.Role
-	Name string
+	IsStore bool
+	Name    string
 	// Zone is empty without --zone, or if this leader has not heard the member.
 	Zone        string
 	IsConnected bool
@@ -32,7 +31,12 @@ type Member struct {
 }
 
 // getLabel returns the form that protocol.Status.Voters has.
-func (m Member) getLabel() string { return fmt.Sprint(m.Role, " ", m.Name) }
+func (m Member) getLabel() string {
+	if m.IsStore {
+		return "store " + m.Name
+	}
+	return "coordinator " + m.Name
+}
 
 // getDomain names what fails together with the member.
 func (m Member) getDomain() string {
@@ -81,7 +85,7 @@ func (n *Node) listRisks(lost Member) (risks []risk) {
 		add(false, "no coordinator is connected in another zone")
 	}
 	if confinedCount := n.ConfinedCounts[lost.Zone]; confinedCount > 0 {
-		canSpreadCopies := n.countDomains(func(member Member) bool { return member.Role == consensus.RoleStore && !member.IsDraining }) > 1
+		canSpreadCopies := n.countDomains(func(member Member) bool { return member.IsStore && !member.IsDraining }) > 1
 		add(canSpreadCopies, "%d segments have no connected copy in another zone", confinedCount)
 	}
 	if writableCount := countOthers(func(member Member) bool { return member.IsWritable }); writableCount < n.Replicas {
@@ -96,7 +100,7 @@ func (n *Node) listRisks(lost Member) (risks []risk) {
 }
 
 func isConnectedCoordinator(member Member) bool {
-	return member.Role == consensus.RoleCoordinator && member.IsConnected
+	return !member.IsStore && member.IsConnected
 }
 
 func (n *Node) isVoter(member Member) bool { return slices.Contains(n.Voters, member.getLabel()) }
@@ -144,7 +148,7 @@ func (n *Node) ListZones() []protocol.ZoneStatus {
 		}
 		zone := protocol.ZoneStatus{
 			Name: lost.Zone, Coordinators: countInZone(isConnectedCoordinator), Voters: countInZone(n.isVoter), Risks: []string{},
-			Stores: countInZone(func(member Member) bool { return member.Role == consensus.RoleStore && member.IsConnected }),
+			Stores: countInZone(func(member Member) bool { return member.IsStore && member.IsConnected }),
 		}
 		for _, risk := range n.listRisks(lost) {
 			zone.Risks = append(zone.Risks, risk.message)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ledgersync/internal/consensus"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -14,9 +13,9 @@ import (
 func newNode(zones ...string) *Node {
 	node := &Node{Replicas: 2}
 	for index, zone := range zones {
-		store := Member{Role: consensus.RoleStore, Name: fmt.Sprint("s", index), Zone: zone, IsConnected: true, CanVote: true}
+		store := Member{IsStore: true, Name: fmt.Sprint("s", index), Zone: zone, IsConnected: true, CanVote: true}
 		coordinator := store
-		coordinator.Role = consensus.RoleCoordinator
+		coordinator.IsStore = false
 		coordinator.Name = fmt.Sprint("c", index)
 		store.IsWritable = true
 		store.StoredBytes = 100 << 20
@@ -33,7 +32,7 @@ func TestStatusNamesEachRiskOfAZoneLoss(t *testing.T) {
 	node.ConfinedCounts = map[string]int{"a": 7}
 	node.Members[6].IsWritable = false
 	for _, index := range []int{5, 7, 8, 9} {
-		node.Members[index] = Member{Role: node.Members[index].Role, Zone: node.Members[index].Zone}
+		node.Members[index] = Member{IsStore: node.Members[index].IsStore, Zone: node.Members[index].Zone}
 	}
 	require.Equal(t, []protocol.ZoneStatus{
 		{Name: "a", Stores: 2, Coordinators: 2, Voters: 2, Risks: []string{
@@ -71,8 +70,8 @@ func TestRestartRisksAreThoseThatTheMembersCanAvoid(t *testing.T) {
 		"a zone has yet to get a vote": {[]string{"a", "b", "c"}, giveVoteToSecondZone, []string{"without zone b, only 1 of the 3 voters"}},
 		"a new leader has yet to hear a zone": {[]string{"a", "b", "c"}, func(node *Node) {
 			giveVoteToSecondZone(node)
-			node.Members[0] = Member{Role: consensus.RoleStore, Name: "s0"}
-			node.Members[1] = Member{Role: consensus.RoleCoordinator, Name: "c0"}
+			node.Members[0] = Member{IsStore: true, Name: "s0"}
+			node.Members[1] = Member{Name: "c0"}
 		}, []string{"without zone b, only 1 of the 3 voters"}},
 		"a voter without a zone is absent": {
 			[]string{"", "", ""}, func(node *Node) { node.Members[0].CanVote = false }, []string{"without store s1", "without store s2"},
