@@ -60,6 +60,13 @@ func (l *leader) awaitsCloneSources(now time.Time) bool {
 	return l.mayNeedCloneInput()
 }
 
+// awaitsSourceDigests is protocol.CloneDigests.IsPending. It ignores what the sources have answered: one that is
+// absent, short or damaged may be repaired, whereas stitched meta with another digest cannot be replaced.
+func (l *leader) awaitsSourceDigests() bool {
+	isUnstitched := l.prefix.GetStitchedLedger() < l.options.ContentDigest.Ledger
+	return len(l.options.CloneSources) > 0 && isUnstitched && l.prefix.Clones.NeedsDigests()
+}
+
 // updateClone applies the workers' results and sends the next requests. It leases no ledger up to reservedThrough.
 func (l *leader) updateClone(now time.Time, reservedThrough chain.Sequence) error {
 	c, planner := &l.clone, l.prefix.Clones
@@ -72,13 +79,13 @@ func (l *leader) updateClone(now time.Time, reservedThrough chain.Sequence) erro
 		}
 	}
 	defer l.limitWalks()
+	defer func() { l.workers.AwaitsDigests = l.awaitsSourceDigests() }()
 	c.isActive = false
 	c.awaitsSourceSync = false
 	if !l.needsClone() {
 		if c.monitor != nil {
 			c.monitor.Stop()
 			c.monitor = nil
-			l.workers.AwaitsDigests = false
 		}
 		planner.ReleaseSources(l.prefix.GetStitchedLedger(), l.distribution.HasOtherMirror())
 		return nil
@@ -156,7 +163,6 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 			return false, err
 		}
 	}
-	l.workers.AwaitsDigests = view.IsUndecided && l.prefix.Clones.NeedsDigests()
 	isUsable := len(view.Sources) > 0 && !l.prefix.Clones.NeedsDigests()
 	return !isUsable && view.IsUndecided && now.Sub(view.StartTime) < l.getSourceTimeout(), nil
 }

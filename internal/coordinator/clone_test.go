@@ -158,6 +158,23 @@ func TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip(t *testi
 	})
 }
 
+// A source that is down, absent or short may still give the digests, so no answer of it permits other meta.
+func TestLeasesAwaitTheDigestsWhateverTheSourceHasAnswered(t *testing.T) {
+	serveOutage := func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusBadGateway) }
+	backup := t.TempDir()
+	writeManifest(t, backup, 511)
+	for name, handler := range map[string]http.HandlerFunc{"outage": serveOutage, "absent": http.NotFound, "short backup": nil} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			worker := startFollowingClone(t, handler, backup, chain.Anchor{Ledger: 550, Hash: chain.Hash{1}}).worker
+			worker.mutex.Lock()
+			defer worker.mutex.Unlock()
+			index := slices.IndexFunc(worker.received, func(lease protocol.Lease) bool { return lease.Kind == protocol.LeaseFollow })
+			require.True(t, worker.received[index].CloneDigests.IsPending, "CloneDigests.IsPending")
+			require.EqualValues(t, 550, worker.received[index].CloneDigests.Last, "CloneDigests.Last")
+		})
+	}
+}
+
 // The first follower reads the header files of its segment, for which the other mirror may be unavailable.
 func TestCloneSourceRemainsAMirrorUntilThePlannerReleasesIt(t *testing.T) {
 	mirrors := []protocol.MirrorConfig{{URL: "file:///mirror"}, {URL: "file:///backup", IsCloneSource: true}}

@@ -220,8 +220,9 @@ func (l *lease) fetchLedgerContent(
 	last := &headers[len(headers)-1]
 	needed, needsClone := chain.Range{First: headers[0].Sequence, Last: last.Sequence}, l.needsClonedMeta(last)
 	hasClone := len(l.CloneSources) > 0
-	var withoutMeta ledgerContent // from the mirrors, as is unsupportedError
+	var withoutMeta ledgerContent // from the mirrors, as are unsupportedError and isPending
 	var unsupportedError error
+	var isPending bool
 	readMirrors := func(ctx context.Context) (ledgerContent, error) {
 		content := ledgerContent{ledgers: slices.Clone(headers)}
 		err := fillFromMirrors(ctx, content.ledgers)
@@ -230,7 +231,9 @@ func (l *lease) fetchLedgerContent(
 			withoutMeta, unsupportedError = content, err
 			return content, newClonedMetaError(needed.First)
 		}
-		if err == nil && (l.contradictsDigests(content.ledgers) || l.awaitsDigests(last)) {
+		usesMeta := needsClone || content.ledgers[len(headers)-1].Meta != nil
+		isPending = err == nil && usesMeta && l.awaitsDigests(last.Sequence)
+		if isPending || err == nil && l.contradictsDigests(content.ledgers) {
 			return content, newClonedMetaError(needed.First)
 		}
 		return content, err
@@ -248,8 +251,13 @@ func (l *lease) fetchLedgerContent(
 		})...)
 	}
 	content, err := readSources(ctx, sources...)
-	if failure := getFileFailure(err); failure != nil && len(failure.Answers) == 0 && withoutMeta.ledgers != nil {
-		return withoutMeta.ledgers, unsupportedError // No clone source reaches these ledgers, so the engine asks for a meta source.
+	if failure := getFileFailure(err); failure != nil && len(failure.Answers) == 0 { // No clone source reaches these ledgers.
+		if withoutMeta.ledgers != nil {
+			return withoutMeta.ledgers, unsupportedError // The engine asks for a meta source.
+		}
+		if isPending {
+			return nil, newClonedMetaError(needed.First, pendingDigestsAnswer)
+		}
 	}
 	if err == nil && content.origin != nil {
 		l.inputOrigins.Store(needed.First.Checkpoint(), *content.origin)

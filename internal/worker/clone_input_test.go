@@ -103,6 +103,38 @@ func TestNetworkMetaIsNotUsedBelowTheContentDigestUntilACloneSourceHasAnswered(t
 	f.waitForResult(assign(protocol.LeaseReplay, chain.Range{First: 128, Last: 255}, 100), protocol.OutcomeDone)
 }
 
+// A lake's meta is read as input, or fetched by the engine after a failed execution. Executed ledgers need no digest.
+func TestLakeMetaIsNotUploadedWhileTheDigestsArePending(t *testing.T) {
+	chunk := protocol.Lease{Kind: protocol.LeaseReplay, Range: chain.Range{First: 128, Last: 255}}
+	follower := protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: 128}}
+	failExecution := func(inner engine.Engine, _ func()) engine.Engine { return unexecutableEngine{inner} }
+	for name, test := range map[string]struct {
+		engineName string
+		wrapEngine func(engine.Engine, func()) engine.Engine
+		lease      protocol.Lease
+		expected   protocol.Outcome
+	}{
+		"input":    {engine.NameMeta, nil, chunk, protocol.OutcomeNoGoodCopy},
+		"follower": {engine.NameMeta, nil, follower, protocol.OutcomeNoGoodCopy},
+		"engine":   {engine.NameReplay, failExecution, chunk, protocol.OutcomeNoGoodCopy},
+		"executed": {engine.NameReplay, nil, chunk, protocol.OutcomeDone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 300)
+			f.settings.Identity.Engine, f.options.WrapEngine = test.engineName, test.wrapEngine
+			f.startNetwork(300)
+			f.settings.MetaSources = []protocol.MirrorConfig{{URL: f.settings.NetworkURLs[0]}}
+			f.startWorker()
+			test.lease.CloneDigests = protocol.CloneDigests{Last: 200, IsPending: true}
+			result := f.waitForResult(f.assignLease(test.lease), test.expected)
+			if test.expected != protocol.OutcomeDone {
+				requireEqual(t, "segment count", 0, len(f.stores[0].listRanges()))
+				requireEqual(t, "reason", pendingDigestsAnswer.Reason, result.File.Answers[0].Reason)
+			}
+		})
+	}
+}
+
 const unexecutableLedger = 150
 
 // unexecutableEngine gives unexecutableLedger a wrong transaction set.

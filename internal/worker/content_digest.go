@@ -9,7 +9,7 @@ import (
 )
 
 // Below --content-digest, other meta than the clone source's would halt the node as protocol.OutcomeOtherDigest, for good.
-// The meta of an input is checked as it is fetched, and meta that the engine fetches itself before it is uploaded.
+// confirmEngineMeta enforces that for every upload. The checks of an input only select the source to read.
 
 // matchesDigests reports whether digests proves the meta of ledgers up to digests.Last. A ledger
 // without the start of its checkpoint is that of a snapshot, whose meta the engine does not read.
@@ -48,22 +48,28 @@ func (l *lease) contradictsDigests(ledgers []chain.Ledger) bool {
 	return !matchesDigests(canonical, &l.CloneDigests)
 }
 
-// awaitsDigests reports whether ledger needs meta that only the network has besides the clone sources, and that nothing can check yet.
-func (l *lease) awaitsDigests(ledger *chain.Ledger) bool {
-	isCovered := ledger.Sequence.CheckpointRange().First <= l.CloneDigests.Last
-	return l.CloneDigests.IsPending && isCovered && ledger.Sequence > l.node.getStitchedLedger() && l.needsClonedMeta(ledger)
+// awaitsDigests reports whether the checkpoint of ledger has unstitched ledgers whose digest a clone source has yet to give.
+func (l *lease) awaitsDigests(ledger chain.Sequence) bool {
+	last := min(ledger, l.CloneDigests.Last)
+	return l.CloneDigests.IsPending && last >= ledger.CheckpointRange().First && last > l.node.getStitchedLedger()
+}
+
+// pendingDigestsAnswer explains a failure for which awaitsDigests is the cause.
+var pendingDigestsAnswer = protocol.MirrorAnswer{
+	URL: "the meta sources", Kind: protocol.AnswerInvalid,
+	Reason: "their meta is refused until a clone source has the --content-digest; to use it unchecked, remove --clone-from",
 }
 
 // outputCheck is the state of confirmEngineMeta within one checkpoint.
 type outputCheck struct {
 	running chain.Hash
-	// withheld holds the closed ledgers from the first batch with meta that the engine has fetched.
+	// withheld holds the closed ledgers from the first batch with unproven meta.
 	withheld []chain.Ledger
 }
 
-// confirmEngineMeta leaves in batch only ledgers that may be uploaded. If hasEngineMeta, they are withheld until
-// the session reaches the digest that covers them, and are then prepended to that batch.
-func (r *replayer) confirmEngineMeta(batch *chain.Batch, hasEngineMeta bool) error {
+// confirmEngineMeta leaves in batch only ledgers that may be uploaded. If hasUnprovenMeta, they are withheld until
+// the session reaches the digest that covers them, and are then prepended to that batch. They are refused while that digest is pending.
+func (r *replayer) confirmEngineMeta(batch *chain.Batch, hasUnprovenMeta bool) error {
 	if len(batch.Ledgers) == 0 {
 		return nil
 	}
@@ -71,7 +77,12 @@ func (r *replayer) confirmEngineMeta(batch *chain.Batch, hasEngineMeta bool) err
 	covered := first.CheckpointRange()
 	covered.Last = min(covered.Last, l.CloneDigests.Last)
 	expected, isKnown := l.CloneDigests.ByLedger[covered.Last]
-	if !isKnown || !covered.Contains(first) {
+	switch {
+	case !covered.Contains(first):
+		return nil
+	case !isKnown && hasUnprovenMeta && l.awaitsDigests(batch.Ledgers[len(batch.Ledgers)-1].Sequence):
+		return newClonedMetaError(first, pendingDigestsAnswer)
+	case !isKnown:
 		return nil
 	}
 	count := min(len(batch.Ledgers), int(covered.Last-first)+1)
@@ -79,7 +90,7 @@ func (r *replayer) confirmEngineMeta(batch *chain.Batch, hasEngineMeta bool) err
 		check.running = chain.ComputeRunningDigest(check.running, &batch.Ledgers[index])
 	}
 	isComplete := batch.Ledgers[count-1].Sequence == covered.Last
-	if hasEngineMeta || check.withheld != nil {
+	if hasUnprovenMeta || check.withheld != nil {
 		check.withheld = append(check.withheld, batch.Ledgers...)
 		batch.Ledgers = nil
 	}
@@ -104,10 +115,10 @@ func (r *replayer) confirmEngineMeta(batch *chain.Batch, hasEngineMeta bool) err
 	})
 }
 
-// hasEngineMeta reports whether the engine has fetched meta to close input, of which closed is a prefix.
-func hasEngineMeta(closed, input []chain.Ledger) bool {
+// hasUnprovenMeta reports whether closed, a prefix of input, has meta from outside the engine that no digest has settled.
+func hasUnprovenMeta(closed, input []chain.Ledger) bool {
 	for index := range closed {
-		if closed[index].Method != chain.MethodExecuted && input[index].Meta == nil && !input[index].IsStitched {
+		if closed[index].Method != chain.MethodExecuted && !input[index].IsStitched {
 			return true
 		}
 	}

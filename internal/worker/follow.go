@@ -105,7 +105,7 @@ func (f *follower) findClonedEnd(ledger *chain.Ledger) chain.Sequence {
 	if last <= max(f.node.getStitchedLedger(), chain.Sequence(f.replayed.Load())) {
 		return 0
 	}
-	if f.mayUseMeta(ledger) && f.isStored(chain.Anchor{Ledger: last}) || f.CloneDigests.IsPending && f.needsClonedMeta(ledger) {
+	if f.mayUseMeta(ledger) && (f.CloneDigests.IsPending || f.isStored(chain.Anchor{Ledger: last})) {
 		return last
 	}
 	return 0

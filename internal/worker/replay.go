@@ -127,7 +127,7 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 			continue
 		}
 		last, closedCount := batch.Ledgers[len(batch.Ledgers)-1], len(batch.Ledgers)
-		isUnchecked := hasEngineMeta(batch.Ledgers, inputs[index])
+		isUnchecked := hasUnprovenMeta(batch.Ledgers, inputs[index])
 		batchErr := r.confirmStitchedMeta(&batch, inputs[index])
 		if batchErr == nil {
 			batchErr = r.confirmEngineMeta(&batch, isUnchecked)

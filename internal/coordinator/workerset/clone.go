@@ -41,7 +41,7 @@ func (s *Set) addCloneFields(lease *protocol.Lease) {
 		return
 	}
 	lease.UnprovenStates = s.prefix.ListUnprovenStates(lease.Range)
-	if len(lease.CloneSources) > 0 {
+	if len(lease.CloneSources) > 0 || s.options.HasMeta && s.AwaitsDigests {
 		lease.CloneDigests = s.prefix.Clones.SelectInputDigests(lease.Range)
 		lease.CloneDigests.IsPending = s.AwaitsDigests
 	}

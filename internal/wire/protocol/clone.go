@@ -22,7 +22,7 @@ type CloneDigests struct {
 	Last chain.Sequence
 	// ByLedger holds the known content digests from the ledger before the lease. Meta up to Last is used only if they prove it.
 	ByLedger map[chain.Sequence]chain.Hash
-	// IsPending is true while a source that has not answered may still give them. The network's meta is then not used up to Last.
+	// IsPending is true while clone sources are configured and none has given them. Only executed ledgers are then uploaded up to Last.
 	IsPending bool `json:",omitempty"`
 }
 
