@@ -107,3 +107,13 @@ func TestFullDiskOfACoordinatorIsAnErrorUntilItHasSpace(t *testing.T) {
 		n.waitForStatus("the errors end", func(status *protocol.Status) bool { return len(status.Errors) == 0 })
 	})
 }
+
+func TestStatusShowsTheUnindexedSegmentsOfAStore(t *testing.T) {
+	runSubtestInBubble(t, "one store", func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		for _, count := range []int{7, 0} {
+			stores[0].update(func() { stores[0].unindexedCount = count })
+			n.waitForStatus("it has the count", func(status *protocol.Status) bool { return status.Stores[0].UnindexedSegments == count })
+		}
+	})
+}

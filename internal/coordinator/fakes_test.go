@@ -53,8 +53,9 @@ type fakeStore struct {
 
 	mutex sync.Mutex
 	storeDisk
-	foreign []chain.Range
-	peers   *protocol.PeerReport
+	foreign        []chain.Range
+	unindexedCount int
+	peers          *protocol.PeerReport
 	// isCopy makes the store recognize state as restored. acceptsState, unless it is nil, selects the writes of the record that succeed.
 	isCopy       bool
 	acceptsState func(*consensus.State) bool
@@ -176,6 +177,7 @@ func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreRe
 				report.Problems = []protocol.Problem{{Party: protocol.PartyLocalDisk, Message: s.hello.Name + " cannot write its record"}}
 			}
 			report.StoredBytes, report.FreeBytes = s.storedBytes, s.freeBytes
+			report.UnindexedCount = s.unindexedCount
 			report.Disk.HasInitializationFailure = s.hasInitializationFailure
 		})
 		err = send(&report)

@@ -34,6 +34,7 @@ func (l *leader) buildProposal() *proposal.Proposal {
 		p.Stitched = &floor
 		p.Tail = proposal.BuildTail(l.prefix.Stitcher, floor.Ledger)
 	}
+	p.ContentGeneration = l.prefix.Revocations.PlanGeneration(l.record.ContentGeneration)
 	p.Groups = l.stores.PlanGroupChange(time.Now())
 	p.Absences = l.stores.PlanAbsences(time.Now())
 	if l.isWorking && l.areSettingsCommitted() {

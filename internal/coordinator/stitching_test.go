@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"ledgersync/internal/coordinator/prefix"
 	"ledgersync/internal/stellar/chain"
@@ -119,6 +120,11 @@ func TestSegmentsOfAnotherChainAreNoReplicas(t *testing.T) {
 					t.Errorf("foreign segments: expected %s, actual %v", other.Range, stores[1].foreign)
 				}
 			})
+			time.Sleep(quietDuration)
+			generation := stores[0].getRecord().ContentGeneration
+			if (generation > 0) != isMarked || generation%2 != 0 {
+				t.Errorf("expected an even content generation that has changed only for a marked segment, actual %d", generation)
+			}
 		})
 	}
 }

@@ -188,7 +188,7 @@ func (h *Handler) checkPendingMerges(
 		return false, false, nil
 	}
 	oldestInput := bucketlist.GetOldestPendingInputLedger(file.Checkpoint) // An archive names only the merges with shadows.
-	hasShadows, err := h.shadows.HasShadows(oldestInput, func(chain.Sequence) ([]chain.Ledger, error) {
+	hasShadows, err := h.getCaches().shadows.HasShadows(oldestInput, func(chain.Sequence) ([]chain.Ledger, error) {
 		ledger, err := h.readLedger(ctx, oldestInput)
 		if err != nil {
 			return nil, err

@@ -70,7 +70,8 @@ func (h *Handler) resolveAssetContract(ctx context.Context, selected *assetOrTok
 
 // findContractAsset returns the asset of a contract that exists after ledger asOf, or an empty one if it is not an asset's.
 func (h *Handler) findContractAsset(ctx context.Context, contractID chain.Hash, asOf chain.Sequence) (ledgerview.Asset, error) {
-	if asset, isCached := h.contractAssets.Get(contractID); isCached {
+	cache := h.getCaches().contractAssets
+	if asset, isCached := cache.Get(contractID); isCached {
 		return asset, nil
 	}
 	networkID, err := h.getNetworkID()
@@ -89,7 +90,7 @@ func (h *Handler) findContractAsset(ctx context.Context, contractID chain.Hash, 
 	if asset != "" && asset.ComputeContractID(networkID) != contractID { // Any contract can take the name of an asset.
 		asset = ""
 	}
-	h.contractAssets.Add(contractID, asset)
+	cache.Add(contractID, asset)
 	return asset, nil
 }
 

@@ -58,11 +58,16 @@ func TestFalseHitsChangeNoBalanceOrHolder(t *testing.T) {
 	for _, account := range listAccountsByActivity()[:20] {
 		path := "/v1/accounts/" + account
 		paths[path] = true
-		var reply struct{ Balances []struct{ Asset string } }
+		var reply struct {
+			Balances []struct {
+				Code   string `json:"asset_code"`
+				Issuer string `json:"asset_issuer"`
+			}
+		}
 		node.getJSON(path, &reply)
 		for _, balance := range reply.Balances {
-			if balance.Asset != "native" {
-				paths["/v1/assets/"+balance.Asset+"/holders"] = true
+			if balance.Code != "" {
+				paths["/v1/assets/"+balance.Code+":"+balance.Issuer+"/holders"] = true
 				assetCount++
 			}
 		}
@@ -70,9 +75,11 @@ func TestFalseHitsChangeNoBalanceOrHolder(t *testing.T) {
 	require.NotZero(t, assetCount)
 	for path := range paths {
 		backend.isEnabled.Store(false)
-		expected := node.sendRequest(http.MethodGet, path, "")
+		var expected, actual any
+		node.getJSON(path, &expected)
 		backend.isEnabled.Store(true)
-		require.Equal(t, string(expected.body), string(node.sendRequest(http.MethodGet, path, "").body), path)
+		node.getJSON(path, &actual)
+		require.Equal(t, expected, actual, path)
 	}
 }
 

@@ -14,19 +14,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	sdkhorizon "github.com/stellar/go-stellar-sdk/protocols/horizon"
-
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/query/access"
-	"ledgersync/internal/query/horizon"
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
-	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/wire/protocol"
 )
@@ -62,6 +57,7 @@ type Backend interface {
 	FindHistoryEnd(ctx context.Context) (reader.HistoryEnd, error)
 	GetCondition(ctx context.Context) (protocol.WatermarkReply, error)
 	GetReportedLedger() chain.Sequence
+	GetContentGeneration() uint64
 	GetLargestLedgerBytes() int64
 	CheckSynced(ctx context.Context, sequence chain.Sequence) error
 	ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error)
@@ -116,16 +112,8 @@ type Handler struct {
 	pageDuration time.Duration
 
 	genesisEntry atomic.Pointer[[]byte] // computed on first use
-	shadows      segment.ShadowCache
-	// contractAssets has the asset of deployed contracts, which never changes. It is empty for a contract that is not an asset's.
-	contractAssets *lru.Cache[chain.Hash, ledgerview.Asset]
-	tokenRanges    *lru.Cache[tokenRangeKey, tokenRangeSums]
-
-	feed ledgerFeed
-	// knownAccounts has accounts that are participants of a stitched transaction, which they stay.
-	knownAccounts  *lru.Cache[[32]byte, struct{}]
-	operationCache *horizon.Cache
-	feeStats       atomic.Pointer[sdkhorizon.FeeStats] // of the latest request
+	caches       *reader.GenerationCache[derivedCaches]
+	feed         ledgerFeed
 
 	// limiters has an *admission.Limiter for each class of requests, so that costly ones do not exclude cheap ones.
 	limiters                                       sync.Map
@@ -143,10 +131,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 		memory: admission.NewBudget(options.MemoryBytes), streamMemory: admission.NewBudget(options.MemoryBytes),
 		bodyMemory: admission.NewBudget(bodyMemoryBytes), parserMemory: admission.NewBudget(bodyMemoryBytes),
 	}
-	h.operationCache = horizon.NewCache(options.MemoryBytes / operationCacheDivisor)
-	h.knownAccounts, _ = lru.New[[32]byte, struct{}](knownAccountCount) // fails only for a size below 1
-	h.contractAssets, _ = lru.New[chain.Hash, ledgerview.Asset](cachedContractCount)
-	h.tokenRanges, _ = lru.New[tokenRangeKey, tokenRangeSums](cachedTokenRangeCount)
+	h.caches = reader.NewGenerationCache(func() *derivedCaches { return newDerivedCaches(options.MemoryBytes) })
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
 	h.handleJSON("GET /v1/watermark", costOfStatus, h.getWatermark)
 	h.handleJSON("GET /v1/ledgers/{sequence}", costOfLedger, h.getLedger)

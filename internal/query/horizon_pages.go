@@ -19,9 +19,9 @@ import (
 const (
 	// maxUnindexedLedgers is the longest range that is read without asking the index which of its ledgers have transactions.
 	maxUnindexedLedgers = 8
-	// knownAccountCount bounds Handler.knownAccounts.
+	// knownAccountCount bounds derivedCaches.knownAccounts.
 	knownAccountCount = 1 << 14
-	// operationCacheDivisor is the query memory over the capacity of Handler.operationCache.
+	// operationCacheDivisor is the query memory over the capacity of derivedCaches.operations.
 	operationCacheDivisor = 8
 	// recordExpansion is the memory of a page over that of its records, which includes the JSON of the largest.
 	recordExpansion = 2
@@ -148,8 +148,9 @@ func (h *Handler) scanRecords(ctx context.Context, scan *recordScan, last chain.
 	}
 	// It reads as many ledgers at once as the remaining records are likely to need.
 	getWindow := func() int { return scan.remainingCount * ledgerCount / max(initialCount-scan.remainingCount, 1) }
+	cache := h.getCaches().operations
 	read := func(ctx context.Context, sequence chain.Sequence) (*horizon.Ledger, error) {
-		if cached := h.operationCache.GetLedger(&selection, sequence); cached != nil {
+		if cached := cache.GetLedger(&selection, sequence); cached != nil {
 			return cached, nil
 		}
 		return h.readHorizonLedger(ctx, &selection, sequence)
@@ -167,7 +168,7 @@ func (h *Handler) scanRecords(ctx context.Context, scan *recordScan, last chain.
 		if !isContinued {
 			return err
 		}
-		h.operationCache.AddRecords(&selection, ledger, visited)
+		cache.AddRecords(&selection, ledger, visited)
 	}
 	if selection.IsDescending {
 		scan.AdvancePastLedger(horizon.FirstLedger)
@@ -253,7 +254,8 @@ func (h *Handler) resolveNow(ctx context.Context, page *horizon.PageRequest) err
 
 // requireHistory returns a 404 if account, unless that is nil, is no participant of any transaction.
 func (h *Handler) requireHistory(ctx context.Context, account *[32]byte) error {
-	if account == nil || h.knownAccounts.Contains(*account) {
+	knownAccounts := h.getCaches().knownAccounts
+	if account == nil || knownAccounts.Contains(*account) {
 		return nil
 	}
 	selection := horizon.NewSelection(horizon.Transactions)
@@ -271,7 +273,7 @@ func (h *Handler) requireHistory(ctx context.Context, account *[32]byte) error {
 	if len(records) == 0 {
 		return horizon.ErrNotFound
 	}
-	h.knownAccounts.Add(*account, struct{}{})
+	knownAccounts.Add(*account, struct{}{})
 	return nil
 }
 

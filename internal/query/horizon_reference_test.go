@@ -179,6 +179,8 @@ func (recordedLedgerBackend) GetIdentity() (protocol.Identity, error) {
 
 func (recordedLedgerBackend) GetReportedLedger() chain.Sequence { return math.MaxInt32 }
 
+func (recordedLedgerBackend) GetContentGeneration() uint64 { return 0 }
+
 func (recordedLedgerBackend) GetLargestLedgerBytes() int64 { return 1 << 20 }
 
 func (b recordedLedgerBackend) ReadLedger(_ context.Context, sequence chain.Sequence) (*reader.Ledger, error) {

@@ -162,7 +162,8 @@ func (h *Handler) serveFeeStats(ctx context.Context, writer *replyWriter, _ *htt
 		return err
 	}
 	last := end.Watermark.Ledger
-	if cached := h.feeStats.Load(); cached != nil && cached.LastLedger == uint32(last) {
+	caches := h.getCaches()
+	if cached := caches.feeStats.Load(); cached != nil && cached.LastLedger == uint32(last) {
 		return json.NewEncoder(writer).Encode(cached)
 	}
 	var stats horizon.FeeStats
@@ -177,7 +178,7 @@ func (h *Handler) serveFeeStats(ctx context.Context, writer *replyWriter, _ *htt
 		}
 	}
 	resource := stats.Describe()
-	h.feeStats.Store(resource)
+	caches.feeStats.Store(resource)
 	return json.NewEncoder(writer).Encode(resource)
 }
 

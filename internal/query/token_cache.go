@@ -25,14 +25,14 @@ type tokenRangeSums struct {
 	sums       tokenSums
 }
 
-// addCachedRanges adds to sums the consecutive cached ranges of member from ledger first on, and returns the ledger after them.
-func (s *tokenScan) addCachedRanges(sums tokenSums, member uint64, first chain.Sequence) chain.Sequence {
+// addCachedRanges adds to batch the consecutive cached ranges of member from ledger first on, and returns the ledger after them.
+func (s *tokenScan) addCachedRanges(batch *tokenBatch, member uint64, first chain.Sequence) chain.Sequence {
 	for {
-		cached, isCached := s.handler.tokenRanges.Get(tokenRangeKey{s.token, s.holder, member, first})
+		cached, isCached := batch.caches.tokenRanges.Get(tokenRangeKey{s.token, s.holder, member, first})
 		if !isCached || cached.nextLedger > s.asOf {
 			return first
 		}
-		sums.addAll(cached.sums)
+		batch.cachedSums.addAll(cached.sums)
 		first = cached.nextLedger
 	}
 }
@@ -48,5 +48,5 @@ func (s *tokenScan) cacheIncompleteMember(batch *tokenBatch, batchSums tokenSums
 			sums[counterpart] = amount
 		}
 	}
-	s.handler.tokenRanges.Add(tokenRangeKey{s.token, s.holder, member, batch.ranges[member].First}, tokenRangeSums{batch.nextLedger, sums})
+	batch.caches.tokenRanges.Add(tokenRangeKey{s.token, s.holder, member, batch.ranges[member].First}, tokenRangeSums{batch.nextLedger, sums})
 }

@@ -125,6 +125,7 @@ type tokenBatch struct {
 	ledgers []chain.Sequence
 	// cachedSums has the events between the position and ranges.
 	cachedSums tokenSums
+	caches     *derivedCaches
 	// after and nextLedger are the position that follows.
 	after      uint64
 	nextLedger chain.Sequence
@@ -137,10 +138,10 @@ func (s *tokenScan) planBatch(ctx context.Context, ledgerCount, maxMembers int) 
 	if err != nil {
 		return nil, err
 	}
-	batch := &tokenBatch{ranges: map[uint64]chain.Range{}, cachedSums: tokenSums{}}
+	batch := &tokenBatch{ranges: map[uint64]chain.Range{}, cachedSums: tokenSums{}, caches: s.handler.getCaches()}
 	within := chain.Range{First: max(s.nextLedger, 1), Last: s.asOf}
 	for _, candidate := range candidates {
-		within.First = s.addCachedRanges(batch.cachedSums, candidate.Member, within.First)
+		within.First = s.addCachedRanges(batch, candidate.Member, within.First)
 		key := s.getList().GetKey(candidate.Member)
 		for sequence, err := range s.handler.backend.SearchLedgers(ctx, key, within, index.Ascending, ledgerCount+1-len(batch.ledgers)) {
 			if err != nil {

@@ -137,7 +137,6 @@ func (s *session) removeSegments(segments *segmentstore.Store, requests protocol
 	}
 	if len(requests.Foreign) > 0 {
 		segments.Foreign.ReportFiles()
-		s.reader.ClearCache()
 	}
 }
 

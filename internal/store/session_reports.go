@@ -152,6 +152,7 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 		s.sentMirrorsAt = time.Now()
 	}
 	if segments := s.segments.GetStore(); segments != nil {
+		report.UnindexedCount = segments.CountUnindexed()
 		s.addDiskCondition(report, segments)
 	} else {
 		s.addUnopenedDiskCondition(report)

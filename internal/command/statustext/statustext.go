@@ -224,6 +224,8 @@ func (t table) addStores(stores []protocol.StoreStatus) {
 			condition = "disk blocked"
 		case store.DiskFull:
 			condition = "disk full"
+		case store.UnindexedSegments > 0:
+			condition = fmt.Sprintf("indexing %s segments", formatCount(store.UnindexedSegments))
 		}
 		t.addRow(store.Name, store.Address, condition, formatCount(store.Segments), humanize.Bytes(store.StoredBytes), humanize.Bytes(store.FreeBytes), cmp.Or(store.Version, "-"))
 	}

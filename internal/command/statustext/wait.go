@@ -18,8 +18,8 @@ const waitPollInterval = 2 * protocol.HeartbeatInterval
 // ErrHalted reports a node that cannot become synced without a repair.
 var ErrHalted = errors.New("the node is halted")
 
-// WaitUntilSynced polls until the node is synced, every segment has all its replicas, and a store or zone may be stopped. A node that
-// is down or has no status yet is asked again. It shows its progress on diagnostics, and returns the
+// WaitUntilSynced polls until the node is synced, every segment has all its replicas and its index, and a store or zone may be stopped.
+// A node that is down or has no status yet is asked again. It shows its progress on diagnostics, and returns the
 // status of the last poll, which is nil if that failed. When ctx ends, the error says what is missing.
 func WaitUntilSynced(ctx context.Context, fetchStatus func(context.Context) (*protocol.Status, error), diagnostics io.Writer) (latest *protocol.Status, err error) {
 	reporter := progress.Start(diagnostics, "waiting", "ledgers")
@@ -43,6 +43,8 @@ func WaitUntilSynced(ctx context.Context, fetchStatus func(context.Context) (*pr
 			obstacle = fmt.Sprintf("the state is %s, at ledger %d of %d", Sanitize(string(status.State)), status.Watermark, status.Target)
 		case status.Progress.SegmentsUnderReplicated > 0:
 			obstacle = fmt.Sprintf("%d segments have fewer than %d replicas", status.Progress.SegmentsUnderReplicated, status.Replicas)
+		case countUnindexed(status) > 0:
+			obstacle = fmt.Sprintf("the stores are indexing %d segments", countUnindexed(status))
 		case len(status.RestartRisks) > 0:
 			obstacle = Sanitize(status.RestartRisks[0])
 		default:
@@ -51,6 +53,16 @@ func WaitUntilSynced(ctx context.Context, fetchStatus func(context.Context) (*pr
 		reporter.Update(GetProgress(status))
 	}
 	return latest, fmt.Errorf("%w: %s", context.Cause(ctx), obstacle)
+}
+
+// countUnindexed omits the absent stores, whose segments count as under-replicated until others have them.
+func countUnindexed(status *protocol.Status) (count int) {
+	for _, store := range status.Stores {
+		if store.Connected {
+			count += store.UnindexedSegments
+		}
+	}
+	return count
 }
 
 // isPermanent reports whether err is a refusal of the request itself, as for a wrong token or path.

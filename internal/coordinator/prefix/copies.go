@@ -33,6 +33,7 @@ func (p *Prefix) ApplyChanges(
 		receipt := change.Receipt
 		if receipt == nil {
 			p.Table.RemoveCopy(store, change.Removed)
+			p.Revocations.removeCopy(store, change.Removed)
 			continue
 		}
 		switch index := p.Size.Index(receipt.Range.First); {
@@ -48,6 +49,9 @@ func (p *Prefix) ApplyChanges(
 			p.Table.DeleteCopy(store, receipt.GetSegmentID())
 			p.ResolveConflict(now, store.Name, receipt.Range)
 		}
+	}
+	for _, id := range foreign {
+		p.Revocations.addCopy(store, id.Range)
 	}
 	return append(foreign, unmarkedForeign...)
 }
@@ -98,6 +102,9 @@ func (p *Prefix) addCopy(now time.Time, store *inventory.Store, change protocol.
 		p.Table.DeleteSegment(receipt.Range)
 	}
 	if isAdded := p.Table.AddCopy(now, store, receipt.Range, receipt); !isAdded {
+		if change.IsMarked {
+			p.Revocations.addCopy(store, receipt.Range)
+		}
 		p.Table.DeleteCopy(store, receipt.GetSegmentID())
 		p.ResolveConflict(now, store.Name, receipt.Range)
 		return

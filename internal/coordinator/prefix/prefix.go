@@ -39,6 +39,7 @@ type Prefix struct {
 	unavailable *roaring.Bitmap
 	// ReplicatedLedger is that of protocol.StoreState.Replicated.
 	ReplicatedLedger chain.Sequence
+	Revocations      Revocations
 	digestCheck      digestCheck
 	rowChecks        rowChecks
 	ledgerReads      ledgerReads

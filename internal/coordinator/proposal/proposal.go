@@ -25,6 +25,8 @@ type Proposal struct {
 	Stitched  *chain.Watermark
 	Tail      protocol.Tail
 	Watermark *chain.Watermark
+	// ContentGeneration is that of protocol.Record.
+	ContentGeneration uint64
 	// EndedRecovery is a protocol.Record.RecoveryGeneration whose target the watermark has reached.
 	EndedRecovery      uint64
 	HasFollowedNetwork bool
@@ -41,7 +43,7 @@ type Proposal struct {
 
 // IsEmpty reports whether p changes nothing.
 func (p *Proposal) IsEmpty() bool {
-	if p.Stitched != nil || p.Watermark != nil {
+	if p.Stitched != nil || p.Watermark != nil || p.ContentGeneration > 0 {
 		return false
 	}
 	if p.Identity != nil || p.ReplicaCount > 0 {
@@ -78,6 +80,7 @@ func (p *Proposal) ApplyTo(record *protocol.Record) error {
 		record.RecoveryGeneration = 0
 	}
 	record.HasFollowedNetwork = record.HasFollowedNetwork || p.HasFollowedNetwork
+	record.ContentGeneration = max(record.ContentGeneration, p.ContentGeneration)
 	p.applyStoreChanges(record)
 	return nil
 }

@@ -122,6 +122,7 @@ func (s *Session) Disconnect(now time.Time, cause error) {
 	if store := s.member; store != nil && store.Condition == inventory.Connected {
 		store.absentSince = now
 		set.prefix.Table.SetCondition(store.Store, inventory.Absent)
+		set.prefix.Revocations.RemoveStore(store.Store)
 	}
 	if cause != nil {
 		set.outputs.Logger.Warn("store disconnected", "store", name, "cause", cause)
@@ -159,6 +160,7 @@ func (s *Session) ApplyReport(now time.Time, report *protocol.StoreReport) {
 	store.RequiredBytes = report.RequiredBytes
 	store.CacheBytes = report.CacheBytes
 	store.disk = report.Disk
+	store.unindexedCount = report.UnindexedCount
 	store.HasSlowDisk = report.Disk.IsSlow
 	store.HasFailingDisk = report.Disk.IsFailing()
 	set.prefix.Table.SetUsage(store.Store, store.Draining, report.Disk.RefusesUploads())

@@ -54,6 +54,8 @@ type member struct {
 	build       string
 	// disk is that of the store's last report.
 	disk protocol.DiskHealth
+	// unindexedCount is that of the same report.
+	unindexedCount int
 	// hasInventory is true once the table has had the store's segments.
 	hasInventory bool
 	// isDispensable is true while the store is draining and no longer needed.

@@ -20,7 +20,7 @@ func (s *Set) ListStatus() (list []protocol.StoreStatus) {
 			Name: name, Address: store.Address, Zone: store.Zone,
 			Version: store.build, Connected: s.getSession(name) != nil, Draining: store.Draining,
 			DiskFull: store.disk.IsFull, DiskBlocked: store.disk.HasBlockedWrite,
-			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
+			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes, UnindexedSegments: store.unindexedCount,
 		})
 	}
 	for _, name := range s.removedVoters {

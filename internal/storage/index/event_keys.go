@@ -29,9 +29,14 @@ func NewSymbolTopicKey(name xdr.ScSymbol) Key {
 	return newTopicKey(topic)
 }
 
+// muxedTopicsSuffix marks a search that also needs the topics with a muxed address of its account. It is not stored.
+var muxedTopicsSuffix = [2]uint64{1: 1}
+
 // NewAccountTopicKey returns the key of the ledgers with a contract call's event that has account among its indexed topics.
 func NewAccountTopicKey(account [32]byte) Key {
-	return newAddressTopicKey(xdr.ScAddress{AccountId: &xdr.AccountId{Ed25519: new(xdr.Uint256(account))}})
+	key := newAddressTopicKey(xdr.ScAddress{AccountId: &xdr.AccountId{Ed25519: new(xdr.Uint256(account))}})
+	key.Suffix = muxedTopicsSuffix
+	return key
 }
 
 // NewContractTopicKey is NewAccountTopicKey for the address of a contract.

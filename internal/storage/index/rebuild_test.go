@@ -53,6 +53,7 @@ func checkOutdatedRun(t *testing.T, version uint32, part int) {
 	defer opened.Close()
 	snapshot := opened.Acquire()
 	keys := append(listTestKeys(7), NewParticipantKey(getTestHash(0), RolePayment, true))
+	require.EqualValues(t, 3, NewAccountTopicKey(getTestHash(0)).GetMinRulesVersion(), "earlier rules lack the topics of muxed addresses")
 	for i, minVersion := range []uint32{1, 2, 2, 1, 3} {
 		hits, err := collectSearch(snapshot, keys[i], chain.Range{First: 7, Last: 7}, Ascending)
 		isCovered := part < CountValidParts(keys[i].GetMinRulesVersion())

@@ -14,6 +14,8 @@ func (k Key) GetMinRulesVersion() uint32 {
 	switch kind := k.getKind(); {
 	case kind == kindBucket && k.Suffix[0] != 0, kind == kindAccount && k.getFlags() != flagHistory:
 		return 3
+	case kind == kindEvent && k.Suffix == muxedTopicsSuffix:
+		return 3
 	case kind == kindTransaction, kind == kindBucket, kind == kindEntry, kind == kindTrustLine:
 		return 1
 	default:

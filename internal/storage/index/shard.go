@@ -50,9 +50,9 @@ func (s Slice) getBounds(kind keyKind) (start, end Entry) {
 	return getFirstEntry(s.Index), getFirstEntry(s.Index + 1)
 }
 
-// getDigest distinguishes the files of different slices and nodes.
-func (s Slice) getDigest(nodeID string) uint64 {
-	return (uint64(s.Index)<<32 | uint64(s.Count)) ^ xxhash.Sum64String(nodeID)
+// getDigest distinguishes the files of different slices and sources.
+func (s Slice) getDigest(sourceID string) uint64 {
+	return (uint64(s.Index)<<32 | uint64(s.Count)) ^ xxhash.Sum64String(sourceID)
 }
 
 // PageRequest selects the entries from Start up to, and without, End whose ledger is in Within.
@@ -104,9 +104,10 @@ type Shard struct {
 	digest uint64
 }
 
-// OpenShard opens the files of slice and nodeID in options.Directory, and deletes the others. It ignores options.LoadRun.
-func OpenShard(options Options, slice Slice, nodeID string) (*Shard, error) {
-	digest := slice.getDigest(nodeID)
+// OpenShard opens the files of slice and sourceID in options.Directory, and deletes the others. It ignores options.LoadRun.
+// sourceID identifies the content that the shard copies.
+func OpenShard(options Options, slice Slice, sourceID string) (*Shard, error) {
+	digest := slice.getDigest(sourceID)
 	options.LoadRun = nil
 	options.adoptsSegment = func(id SegmentID) bool { return id.Digest == digest }
 	opened, err := Open(options, nil)

@@ -113,15 +113,6 @@ func NewBlockCache(capacityBytes int64) *BlockCache {
 	return &BlockCache{blocks: make([]cachedBlock, min(capacityBytes/maxCachedBlockBytes, maxBlockCount))}
 }
 
-// Clear makes the next reads go to the files.
-func (c *BlockCache) Clear() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for index := range c.blocks {
-		c.blocks[index].reader = nil
-	}
-}
-
 // acquire returns the element for a block, or nil if it is too large or all are in use. A nil c is allowed.
 func (c *BlockCache) acquire(reader *Reader, block extent) *cachedBlock {
 	if c == nil || block.sizeBytes > maxCachedBlockBytes {

@@ -187,8 +187,8 @@ func TestCachedExcerptsEqualUncachedOnesAndReadOnlyTheirRows(t *testing.T) {
 	}
 	countReads()
 	cachedCount := countReads()
-	if cache.Clear(); cachedCount != 1 || countReads() < 2 {
-		t.Errorf("expected one read with the cache and more after Clear, actual %d and %d", cachedCount, file.readCount.Load())
+	if cache = nil; cachedCount != 1 || countReads() < 2 {
+		t.Errorf("expected one read with the cache and more without, actual %d and %d", cachedCount, file.readCount.Load())
 	}
 }
 

@@ -58,18 +58,6 @@ func (c *ledgerCache) get(sequence chain.Sequence) *Ledger {
 	return ledger
 }
 
-// ClearCache drops the cached ledgers.
-func (r *Reader) ClearCache() {
-	r.cache.blocks.Clear()
-	for i := range r.cache.shards {
-		shard := &r.cache.shards[i]
-		shard.mutex.Lock()
-		shard.ledgers.Purge()
-		shard.sizeBytes = 0
-		shard.mutex.Unlock()
-	}
-}
-
 // GetLargestLedgerBytes returns the memory of the largest ledger that was read, and a generous guess before the first.
 // The first reads may be of small ledgers, so the result is at least what the store's densest segment suggests, up to that guess.
 func (r *Reader) GetLargestLedgerBytes() int64 {
@@ -77,7 +65,7 @@ func (r *Reader) GetLargestLedgerBytes() int64 {
 	if local := r.local.Load(); local != nil {
 		expectedBytes = min(local.segments.GetMaxBytesPerLedger()*compressionRatio, assumedLedgerBytes)
 	}
-	return max(cmp.Or(r.cache.largestLedgerBytes.Load(), assumedLedgerBytes), cmp.Or(expectedBytes, assumedLedgerBytes))
+	return max(cmp.Or(r.getCache().largestLedgerBytes.Load(), assumedLedgerBytes), cmp.Or(expectedBytes, assumedLedgerBytes))
 }
 
 func (c *ledgerCache) recordSize(memoryBytes int64) {

@@ -73,7 +73,7 @@ func (e execution) readBalances(request *readBalancesRequest) (*readBalancesRepl
 		}
 		reply.SelectionCount++
 	}
-	if cached := e.reader.cache.get(selections[0].Ledger); cached != nil {
+	if cached := e.reader.getCache().get(selections[0].Ledger); cached != nil {
 		selection := selections[0].selectEntries()
 		entries, err := selection.ExtractEntries(&cached.Ledger)
 		addVersions(entries)
@@ -85,9 +85,9 @@ func (e execution) readBalances(request *readBalancesRequest) (*readBalancesRepl
 		for i := 0; i < len(selections) && source.Info().Receipt.Range.Contains(selections[i].Ledger); i++ {
 			held = append(held, selections[i].selectEntries())
 		}
-		return source.VisitFinalEntries(held, e.reader.cache.blocks, func(entries map[string][]byte, decoded *chain.Ledger) {
+		return source.VisitFinalEntries(held, e.reader.getCache().blocks, func(entries map[string][]byte, decoded *chain.Ledger) {
 			if decoded != nil {
-				e.reader.cache.recordSize((&Ledger{Ledger: *decoded}).GetMemoryBytes())
+				e.reader.getCache().recordSize((&Ledger{Ledger: *decoded}).GetMemoryBytes())
 			}
 			addVersions(entries)
 		})

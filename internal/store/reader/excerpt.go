@@ -32,16 +32,16 @@ var readExcerptOperation = operation[readExcerptRequest, Excerpt]{"ReadExcerpt",
 
 func (e execution) readExcerpt(request *readExcerptRequest) (*Excerpt, error) {
 	var stored *ledgercodec.Excerpt
-	if e.reader.cache.get(request.Ledger) == nil {
+	if e.reader.getCache().get(request.Ledger) == nil {
 		if err := e.segments.ReadInScope(segmentstore.ScopeStitched, request.Ledger, func(source *segment.Reader) (err error) {
-			stored, err = source.ReadExcerpt(request.Ledger, &request.Selection, e.reader.cache.blocks)
+			stored, err = source.ReadExcerpt(request.Ledger, &request.Selection, e.reader.getCache().blocks)
 			return err
 		}); err != nil {
 			return nil, err
 		}
 	}
 	if stored != nil {
-		e.reader.cache.recordSize(2 * int64(stored.MetaBytes)) // An excerpt of all transactions is decoded and then copied.
+		e.reader.getCache().recordSize(2 * int64(stored.MetaBytes)) // An excerpt of all transactions is decoded and then copied.
 		return newExcerpt(stored.Header, stored.Set.SequentialCount+stored.Set.ParallelCount, stored.Transactions)
 	}
 	ledgers, err := e.readLedgers(&readLedgersRequest{Range: chain.Range{First: request.Ledger, Last: request.Ledger}})

@@ -108,6 +108,7 @@ func (r *Reader) readBatch(ctx context.Context, request *readLedgersRequest) (le
 	if ledgers, err = (execution{ctx: ctx, reader: r, localStore: local}).readLedgers(request); err == nil {
 		return ledgers, nil
 	}
+	cache := r.getCache()
 	encoded, err := readLedgersOperation.route(ctx, r, request.Range.First, request)
 	if err != nil {
 		return nil, err
@@ -119,7 +120,7 @@ func (r *Reader) readBatch(ctx context.Context, request *readLedgersRequest) (le
 	if err != nil {
 		return nil, fmt.Errorf("%w: decode ledgers %s: %w", ErrUnavailable, request.Range, err)
 	}
-	r.cacheLedgers(ledgers)
+	r.cacheLedgers(cache, ledgers)
 	return ledgers, nil
 }
 
@@ -127,11 +128,12 @@ func (r *Reader) readBatch(ctx context.Context, request *readLedgersRequest) (le
 func (e execution) readLedgers(request *readLedgersRequest) ([]*Ledger, error) {
 	var ledgers []*Ledger
 	var sizeBytes int
+	cache := e.reader.getCache()
 	needsMore := func() bool {
 		return len(ledgers) == 0 || (len(ledgers) < request.Range.Count() && sizeBytes < request.TargetBytes)
 	}
 	for needsMore() {
-		cached := e.reader.cache.get(request.Range.First + chain.Sequence(len(ledgers)))
+		cached := cache.get(request.Range.First + chain.Sequence(len(ledgers)))
 		if cached == nil {
 			break
 		}
@@ -151,14 +153,14 @@ func (e execution) readLedgers(request *readLedgersRequest) ([]*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.reader.cacheLedgers(ledgers)
+	e.reader.cacheLedgers(cache, ledgers)
 	return ledgers, nil
 }
 
-func (r *Reader) cacheLedgers(ledgers []*Ledger) {
+func (r *Reader) cacheLedgers(cache *ledgerCache, ledgers []*Ledger) {
 	for _, ledger := range ledgers {
 		if ledger.Sequence <= r.GetReportedLedger() {
-			r.cache.add(ledger)
+			cache.add(ledger)
 		}
 	}
 }

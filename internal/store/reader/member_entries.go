@@ -75,12 +75,12 @@ func (e execution) readEntries(request *readEntriesRequest) (*readEntriesReply, 
 			})
 		return err
 	}
-	if cached := e.reader.cache.get(request.Ledger); cached != nil {
+	if cached := e.reader.getCache().get(request.Ledger); cached != nil {
 		return reply, extract(&cached.Ledger)
 	}
 	return reply, e.segments.ReadInScope(segmentstore.ScopeStitched, request.Ledger, func(source *segment.Reader) (err error) {
 		var isComplete bool
-		if reply.Versions, isComplete, err = request.readFromExcerpt(source, e.reader.cache.blocks); isComplete || err != nil {
+		if reply.Versions, isComplete, err = request.readFromExcerpt(source, e.reader.getCache().blocks); isComplete || err != nil {
 			return err
 		}
 		return source.VisitMeta([]chain.Sequence{request.Ledger}, extract)

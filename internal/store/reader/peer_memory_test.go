@@ -11,15 +11,18 @@ import (
 	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestLedgerReadDoesNotQueueBehindDerivedFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const budgetBytes = 128 << 20
 		r := &Reader{
-			cache: newLedgerCache(1 << 20), peerMemory: admission.NewBudget(budgetBytes),
+			caches:        NewGenerationCache(func() *ledgerCache { return newLedgerCache(1 << 20) }),
+			peerMemory:    admission.NewBudget(budgetBytes),
 			segmentShares: newSegmentShares(budgetBytes / 4), derivedFileShares: newSegmentShares(budgetBytes / 2),
 		}
+		r.record.Store(new(protocol.Record))
 		local := &localStore{segmentSize: 64}
 		for range 8 {
 			go func() {

@@ -27,7 +27,6 @@ import (
 	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/derivation"
 	"ledgersync/internal/store/statefile"
@@ -87,7 +86,7 @@ type Reader struct {
 	smallCallLatency, largeCallLatency latencyEstimate
 	// hasCalledPeers is set by each read that needs a peer, and cleared by ProbePeers.
 	hasCalledPeers atomic.Bool
-	cache          *ledgerCache
+	caches         *GenerationCache[ledgerCache]
 	deriver        *derivation.Deriver
 	layouts        *layoutMeasurements
 	peerMemory     *admission.Budget
@@ -112,9 +111,9 @@ type Reader struct {
 	peerMutex      sync.Mutex // held by updatePeers
 	reportedWriter reportedWriter
 
-	shardOwners atomic.Pointer[[]string]    // the listShardOwners of record
-	shard       atomic.Pointer[index.Shard] // nil unless this store has one
-	openedSlice *index.Slice                // of shard, once MaintainShard has opened it
+	shardOwners atomic.Pointer[[]string] // the listShardOwners of record
+	shard       atomic.Pointer[ownShard] // nil unless this store has one
+	openedShard *shardID                 // of shard, once MaintainShard has opened it
 }
 
 // New returns a Reader without segments or peers.
@@ -123,7 +122,8 @@ func New(options Options) *Reader {
 	r := &Reader{
 		options: options, httpClient: transport.NewCallClient(options.Credentials), ctx: ctx, cancel: cancel,
 		pipelineClient: transport.NewBulkClient(options.Credentials), pipelineHandlers: map[string]pipelineHandler{},
-		cache: newLedgerCache(options.CacheBytes), peerMemory: admission.NewBudget(options.PeerMemoryBytes),
+		caches:        NewGenerationCache(func() *ledgerCache { return newLedgerCache(options.CacheBytes) }),
+		peerMemory:    admission.NewBudget(options.PeerMemoryBytes),
 		segmentShares: newSegmentShares(options.PeerMemoryBytes / 4), derivedFileShares: newSegmentShares(options.PeerMemoryBytes / 2),
 		watermark: &batchedCall[protocol.WatermarkReply]{ctx: ctx, leader: options.Leader, procedure: protocol.GetWatermarkProcedure},
 		status:    &batchedCall[protocol.Status]{ctx: ctx, leader: options.Leader, procedure: protocol.GetStatusProcedure},

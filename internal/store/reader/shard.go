@@ -46,12 +46,26 @@ func listShardOwners(record *protocol.Record) (names []string) {
 	return names
 }
 
-func (r *Reader) getOwnSlice() index.Slice {
-	owners := *r.shardOwners.Load()
+// shardID is what makes the files of a shard valid, besides the node.
+type shardID struct {
+	_     struct{} `cbor:",toarray"`
+	Slice index.Slice
+	// Generation is that of GetContentGeneration. No segment vouches for the entries of a shard, so they go with their generation.
+	Generation uint64
+}
+
+type ownShard struct {
+	*index.Shard
+	id shardID
+}
+
+// getOwnShardID returns the ID of the shard that this store should have. Its slice is empty if that is none.
+func (r *Reader) getOwnShardID() shardID {
+	id, owners := shardID{Generation: r.GetContentGeneration()}, *r.shardOwners.Load()
 	if i, isOwner := slices.BinarySearch(owners, r.options.Name); isOwner {
-		return index.Slice{Index: i, Count: len(owners)}
+		id.Slice = index.Slice{Index: i, Count: len(owners)}
 	}
-	return index.Slice{}
+	return id
 }
 
 // MaintainShard keeps the shard of this store up to date until ctx ends.
@@ -76,24 +90,25 @@ func (r *Reader) closeShard() {
 	}
 }
 
-// openShard replaces a shard of another slice. For the empty slice, it deletes any files and leaves no shard.
+// openShard replaces a shard with another ID. For the empty slice, it deletes any files and leaves no shard.
 func (r *Reader) openShard(logger *slog.Logger) error {
-	slice, directory := r.getOwnSlice(), filepath.Join(r.options.Directory, shardDirectory)
-	if r.openedSlice != nil && *r.openedSlice == slice {
+	id, directory := r.getOwnShardID(), filepath.Join(r.options.Directory, shardDirectory)
+	if r.openedShard != nil && *r.openedShard == id {
 		return nil
 	}
 	r.closeShard()
-	r.openedSlice = nil
-	if names, _ := r.options.FS.List(directory); slice.Count > 0 || len(names) > 0 { // The directory need not exist.
-		shard, err := index.OpenShard(index.Options{FS: r.options.FS, Directory: directory, Logger: logger}, slice, r.getNodeID())
+	r.openedShard = nil
+	if names, _ := r.options.FS.List(directory); id.Slice.Count > 0 || len(names) > 0 { // The directory need not exist.
+		options := index.Options{FS: r.options.FS, Directory: directory, Logger: logger}
+		shard, err := index.OpenShard(options, id.Slice, fmt.Sprint(r.getNodeID(), "/", id.Generation))
 		if err != nil {
 			return err
 		}
-		if r.shard.Store(shard); slice.Count == 0 {
+		if r.shard.Store(&ownShard{shard, id}); id.Slice.Count == 0 {
 			r.closeShard()
 		}
 	}
-	r.openedSlice = &slice
+	r.openedShard = &id
 	return nil
 }
 
@@ -113,7 +128,7 @@ func (r *Reader) extendShard(ctx context.Context) error {
 	err := shard.AddLedgers(within, func(request *index.PageRequest) (pages []*index.EntryPage, err error) {
 		wait.Sleep(ctx, time.Since(resumeTime)) // Queries keep half of the time.
 		switch resumeTime = time.Now(); {
-		case ctx.Err() != nil, r.getOwnSlice() != shard.Slice:
+		case ctx.Err() != nil, r.getOwnShardID() != shard.id:
 			return nil, errShardReplaced
 		case r.GetSpareBytes() <= initialSpareBytes/2:
 			return nil, fmt.Errorf("it needs more than half of the %d spare bytes of the disk", initialSpareBytes)
@@ -130,12 +145,12 @@ func (r *Reader) extendShard(ctx context.Context) error {
 	return err
 }
 
-var errShardReplaced = errors.New("the store has another slice, or is stopping")
+var errShardReplaced = errors.New("the store needs another shard, or is stopping")
 
 // GetShardedLedger returns the last ledger up to which the shard of this store is complete, or 0.
 func (r *Reader) GetShardedLedger() chain.Sequence {
 	shard := r.shard.Load()
-	if shard == nil || shard.Slice != r.getOwnSlice() {
+	if shard == nil || shard.id != r.getOwnShardID() {
 		return 0
 	}
 	snapshot := shard.Acquire()
@@ -149,10 +164,10 @@ var readPageOperation = operation[index.PageRequest, index.EntryPage]{"ReadIndex
 	},
 }
 
-// shardReply answers for the keys in Slice and the ledgers up to Last.
+// shardReply answers for the keys in the slice of ID and the ledgers up to Last.
 type shardReply[Reply any] struct {
 	_     struct{} `cbor:",toarray"`
-	Slice index.Slice
+	ID    shardID
 	Last  chain.Sequence
 	Reply *Reply // nil if the store has no shard
 }
@@ -170,7 +185,7 @@ func newShardOperation[Request, Reply any](search operation[Request, Reply]) sha
 		}
 		e.snapshot = shard.Acquire()
 		defer e.snapshot.Release()
-		reply := &shardReply[Reply]{Slice: shard.Slice, Last: e.snapshot.GetLastContiguous()}
+		reply := &shardReply[Reply]{ID: shard.id, Last: e.snapshot.GetLastContiguous()}
 		reply.Reply, err = search.execute(e, request)
 		return reply, err
 	}
@@ -220,7 +235,8 @@ func (o shardOperation[Request, Reply]) narrow(ctx context.Context, r *Reader, k
 	}
 	last := required.Last
 	for result := range o.callShards(ctx, r, local, shards, request) {
-		if result.err != nil || result.reply.Reply == nil || result.reply.Slice != shards[result.peer] {
+		expectedID := shardID{Slice: shards[result.peer], Generation: r.GetContentGeneration()}
+		if result.err != nil || result.reply.Reply == nil || result.reply.ID != expectedID {
 			return required, merge
 		}
 		required, last = merge(result.peer, result.reply.Reply), min(last, result.reply.Last)

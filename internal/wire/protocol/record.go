@@ -30,6 +30,9 @@ type Record struct {
 	// After a cold start it may be below Watermark.
 	Stitched chain.Watermark `json:",omitzero"`
 	Tail     Tail            `json:",omitzero"`
+	// ContentGeneration changes whenever a segment that a store has served proves to have other content than the node.
+	// Every store then drops its caches and its index shard.
+	ContentGeneration uint64 `json:",omitempty"`
 	// Anchors tells which of the coordinators' saved anchors are valid.
 	Anchors AnchorScope `json:",omitzero"`
 	// Stores lists every store that is or was a member. Package consensus maintains the addresses.

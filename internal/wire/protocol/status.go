@@ -191,6 +191,8 @@ type StoreStatus struct {
 	Segments    int    `json:"segments"`
 	StoredBytes uint64 `json:"stored_bytes"`
 	FreeBytes   uint64 `json:"free_bytes"`
+	// UnindexedSegments counts those of Segments whose index is still to be built or rebuilt.
+	UnindexedSegments int `json:"unindexed_segments,omitempty"`
 }
 
 // RangeState is the stage that a range of ledgers has reached.

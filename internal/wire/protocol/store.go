@@ -40,6 +40,8 @@ type StoreReport struct {
 	// RequiredBytes is the part of FreeBytes that the store's index and running writes need. CacheBytes is what it can free at once.
 	RequiredBytes, CacheBytes uint64
 	Disk                      DiskHealth `json:",omitzero"`
+	// UnindexedCount is the number of segments whose index is still to be built or rebuilt.
+	UnindexedCount int `json:",omitempty"`
 	// Peers is in the first message, and sent again when it changes.
 	Peers    *PeerReport
 	Mirrors  []MirrorStats // of read-through fetches; sent when changed

@@ -9,7 +9,7 @@
  *   rejected_count: number, rejected_files: {path: string, reason: string}[] | null, last_error?: string,
  *   max_concurrency?: number, max_mbit_s?: number, failing_since?: string}} MirrorStatus
  * @typedef {{name: string, address: string, version: string, waiting?: boolean, connected: boolean, draining: boolean, disk_full: boolean, disk_blocked?: boolean, segments: number,
- *   stored_bytes: number, free_bytes: number}} StoreStatus
+ *   unindexed_segments?: number, stored_bytes: number, free_bytes: number}} StoreStatus
  * @typedef {{path: string, range: LedgerRange, mirrors: {url: string, kind: string, reason: string}[] | null}} FileFailure
  * @typedef {{cause: string, message: string, boundary: number, settled: boolean, file?: FileFailure}} Halt
  * @typedef {{party: string, source?: string, message: string, range?: LedgerRange, time: string}} Problem

@@ -171,7 +171,8 @@ function renderStores({ stores, replicas, progress }) {
     createElement("span", count > 0 ? "colored warning" : "colored ok", count > 0 ? `${formatCount(count)} under-replicated` : "all replicated"));
   setContent("stores", createTable(["Name", "Condition", ">Segments", ">Stored", ">Free"], stores.map((store) => {
     const [className, condition] = !store.connected ? ["failure", "disconnected"] : store.waiting ? ["warning", "waiting to join"] : store.draining ? ["draining", "draining"]
-      : store.disk_blocked ? ["failure", "disk blocked"] : store.disk_full ? ["failure", "disk full"] : ["ok", "ok"];
+      : store.disk_blocked ? ["failure", "disk blocked"] : store.disk_full ? ["failure", "disk full"]
+      : store.unindexed_segments ? ["warning", `indexing ${formatCount(store.unindexed_segments)} segments`] : ["ok", "ok"];
     return [store.name, createElement("span", `colored ${className}`, condition), formatCount(store.segments), formatBytes(store.stored_bytes), formatBytes(store.free_bytes)];
   })));
 }
