@@ -91,7 +91,7 @@ func TestForgedBalanceOfAContractDoesNotReachItsStatement(t *testing.T) {
 			Upgrade: encodeBaseFeeUpgrade(t), Changes: []ledgermeta.Change{*values[2], *values[3]},
 		})
 		forged.Meta = f.Encode()
-		err = effects.Check(&forged, movement.NewParser(networkID), getApplyVersion(t, &ledger), true, nil)
+		err = effects.Check(&forged, movement.NewParser(networkID), effects.Options{Version: getApplyVersion(t, &ledger), HasUpgrades: true})
 		if err == nil || !strings.Contains(err.Error(), "an upgrade") {
 			t.Fatalf("ledger %d: expected an error about an upgrade, actual %v", ledger.Sequence, err)
 		}

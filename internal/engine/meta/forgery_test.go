@@ -368,7 +368,7 @@ func TestValuesThatResultsLackFollowFromTheEnvelopes(t *testing.T) {
 			forged := ledger
 			forged.Meta = f.Encode()
 			version := binary.BigEndian.Uint32(ledger.Header[32:])
-			if err := effects.Check(&forged, movement.NewParser(networkID), version, false, nil); err == nil ||
+			if err := effects.Check(&forged, movement.NewParser(networkID), effects.Options{Version: version}); err == nil ||
 				!strings.Contains(err.Error(), test.expected) {
 				t.Errorf("%s in ledger %d: expected an error about %q, actual %v", operationType, ledger.Sequence, test.expected, err)
 			}

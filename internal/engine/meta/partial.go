@@ -40,7 +40,8 @@ func checkEffects(ledger *chain.Ledger, parsed *ledgermeta.Ledger, networkID cha
 	}
 	amended := *ledger
 	amended.Meta = parsed.Encode()
-	return effects.Check(&amended, movement.NewParser(networkID), header.GetApplyVersion(), len(parsed.Upgrades) > 0, nil)
+	options := effects.Options{Version: header.GetApplyVersion(), HasUpgrades: len(parsed.Upgrades) > 0}
+	return effects.Check(&amended, movement.NewParser(networkID), options)
 }
 
 // Check checks the next ledger, which ledgermeta.Canonicalize has returned. The error is an *engine.InvalidMetaError.

@@ -99,6 +99,10 @@ func (p *Prover) proveLedger(ledger *chain.Ledger, isTrusted bool) error {
 	}
 	closed.Meta, closed.Method = p.parsed.Encode(), chain.MethodProvenMeta
 	effectsErr, finalEntriesErr := p.checkServedValues(&closed)
+	if isStateError(effectsErr) {
+		next.close()
+		return effectsErr
+	}
 	if err := cmp.Or(effectsErr, finalEntriesErr); err != nil {
 		closed.HasProvenFinalEntries = finalEntriesErr == nil
 		if closed.Method = chain.MethodTrustedMeta; !isTrusted {
@@ -118,7 +122,9 @@ func (p *Prover) checkServedValues(closed *chain.Ledger) (effectsErr, finalEntri
 		p.parser = movement.NewParser(p.networkID)
 	}
 	served := p.changes.newFinalEntries()
-	effectsErr = effects.Check(closed, p.parser, p.state.version, len(p.parsed.Upgrades) > 0, served.locate)
+	effectsErr = effects.Check(closed, p.parser, effects.Options{
+		Version: p.state.version, HasUpgrades: len(p.parsed.Upgrades) > 0, State: p.state.live, FinalEntries: served.locate,
+	})
 	if effectsErr != nil {
 		served = p.changes.newFinalEntries()
 		finalEntriesErr = ledgerview.FillFinalEntries(closed.Meta, served.locate)

@@ -15,7 +15,10 @@ import (
 // This file proves the fields other than amounts that replies read from a step: sponsors, signers and authorization.
 // A step keeps each of them, unless its envelope sets it. So they follow by induction, as the existence of entries does.
 
-const authorizationFlags = xdr.Uint32(xdr.TrustLineFlagsAuthorizedFlag | xdr.TrustLineFlagsAuthorizedToMaintainLiabilitiesFlag)
+const (
+	authorizedFlag     = xdr.Uint32(xdr.TrustLineFlagsAuthorizedFlag)
+	authorizationFlags = authorizedFlag | xdr.Uint32(xdr.TrustLineFlagsAuthorizedToMaintainLiabilitiesFlag)
+)
 
 // checkAttributes checks one possible change of a classic operation.
 func (o *operation) checkAttributes(change *ledgerview.Change) error {
@@ -54,7 +57,7 @@ func (o *operation) checkUpdatedLine(change *ledgerview.Change) error {
 		return nil // Only old meta that was not applied to a complete state lacks it.
 	}
 	if decodeAuthorization(change.After) != expected&authorizationFlags {
-		return fmt.Errorf("its meta gives %s another authorization than its envelope", describeEntry(change))
+		return newAuthorizationError(change)
 	}
 	if !isShareLine(change.Key) {
 		return nil
@@ -69,6 +72,10 @@ func (o *operation) checkUpdatedLine(change *ledgerview.Change) error {
 	return checkSponsor(change, sponsor)
 }
 
+func newAuthorizationError(change *ledgerview.Change) error {
+	return fmt.Errorf("its meta gives %s another authorization than the envelopes and the state", describeEntry(change))
+}
+
 // decodeAuthorization returns the authorizationFlags in the well-formed LedgerEntry of a trust line, or 0 if entry is nil.
 func decodeAuthorization(entry []byte) xdr.Uint32 {
 	if entry == nil {
@@ -79,7 +86,7 @@ func decodeAuthorization(entry []byte) xdr.Uint32 {
 
 func checkSponsor(change *ledgerview.Change, expected []byte) error {
 	if actual := ledgerview.GetSponsor(change.After); !bytes.Equal(actual, expected) {
-		return fmt.Errorf("sponsor of %s: expected %q, actual %q", describeEntry(change), fmt.Sprintf("%x", expected), fmt.Sprintf("%x", actual))
+		return fmt.Errorf("sponsor of %s: expected [%x], actual [%x]", describeEntry(change), expected, actual)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
 )
@@ -32,30 +33,44 @@ const (
 type checker struct {
 	version uint32
 	record  []byte // TransactionHistoryEntry
+	state   ledgermeta.EntryReader
 	// baseFees is nil until a Soroban transaction needs it.
 	baseFees    []int64
 	differences differences
 	shareLines  shareLines
+	newLines    newLines
 	// writableKeys is the buffer of checkFootprint.
 	writableKeys [][]byte
 }
 
-func newChecker(version uint32, record []byte) *checker {
-	return &checker{version: version, record: record, differences: differences{}, shareLines: shareLines{creationIndexes: map[string]int{}}}
+func newChecker(options Options, record []byte) *checker {
+	return &checker{
+		version: options.Version, record: record, state: options.State, differences: differences{},
+		shareLines: shareLines{creationIndexes: map[string]int{}}, newLines: newLines{unprovenIndexes: map[string]int{}},
+	}
 }
 
-// Check returns an error if the meta of ledger contradicts its transactions and results.
-// The meta is canonical, and version is the protocol before the ledger's upgrades.
-// If it returns nil it has filled finalEntries, which may be nil, as ledgerview.FillFinalEntries does.
-func Check(ledger *chain.Ledger, parser *movement.Parser, version uint32, hasUpgrades bool, finalEntries ledgerview.FinalEntryTable) error {
-	c := newChecker(version, ledger.Transactions)
-	err := parser.VisitSummaries(ledger, finalEntries, func(transaction *movement.Transaction) error {
+// Options is what Check needs beside the ledger.
+type Options struct {
+	// Version is the protocol before the ledger's upgrades.
+	Version     uint32
+	HasUpgrades bool
+	// State is that before the ledger. If it is nil, the authorization of new trust lines is not checked.
+	State ledgermeta.EntryReader
+	// FinalEntries, unless it is nil, is filled as by ledgerview.FillFinalEntries if Check returns nil.
+	FinalEntries ledgerview.FinalEntryTable
+}
+
+// Check returns an error if the canonical meta of ledger contradicts its transactions and results. It wraps an error of options.State.
+func Check(ledger *chain.Ledger, parser *movement.Parser, options Options) error {
+	c := newChecker(options, ledger.Transactions)
+	err := parser.VisitSummaries(ledger, options.FinalEntries, func(transaction *movement.Transaction) error {
 		if err := c.checkTransaction(transaction); err != nil {
 			return fmt.Errorf("transaction %s: %w", transaction.Stored.Hash, err)
 		}
 		return nil
 	})
-	if err != nil || !hasUpgrades {
+	if err != nil || !options.HasUpgrades {
 		return err
 	}
 	return checkUpgrades(ledger.Meta)
@@ -67,7 +82,7 @@ func CheckClassic(stored *ledgerview.Transaction, networkID chain.Hash, version 
 	if err != nil {
 		return err
 	}
-	return newChecker(version, nil).checkTransaction(transaction)
+	return newChecker(Options{Version: version}, nil).checkTransaction(transaction)
 }
 
 func (c *checker) checkTransaction(transaction *movement.Transaction) error {

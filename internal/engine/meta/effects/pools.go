@@ -22,6 +22,22 @@ func isShareLine(key []byte) bool {
 	return ledgerview.GetBalanceAsset(key).GetType() == xdr.AssetTypeAssetTypePoolShare
 }
 
+// checkPools checks the operations that exchange or hold the shares of a pool.
+func (o *operation) checkPools() error {
+	switch body := o.body; {
+	case body.LiquidityPoolDepositOp != nil:
+		return o.checkOwnPool(body.LiquidityPoolDepositOp.LiquidityPoolId)
+	case body.LiquidityPoolWithdrawOp != nil:
+		return o.checkOwnPool(body.LiquidityPoolWithdrawOp.LiquidityPoolId)
+	case body.ChangeTrustOp != nil && body.ChangeTrustOp.Line.LiquidityPool != nil:
+		return o.checkShareLine(body.ChangeTrustOp.Line.LiquidityPool.ConstantProduct)
+	case o.isRevocation():
+		return o.checkRedemptions()
+	default:
+		return nil
+	}
+}
+
 // checkPoolParameters requires that a pool has the assets and the fee of which its ID is the hash.
 func checkPoolParameters(change *ledgerview.Change) error {
 	const constantProductType = "\x00\x00\x00\x00"

@@ -2,6 +2,7 @@ package effects
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -112,18 +113,7 @@ func (o *operation) checkChanges() error {
 			return err
 		}
 	}
-	switch body := o.body; {
-	case body.LiquidityPoolDepositOp != nil:
-		return o.checkOwnPool(body.LiquidityPoolDepositOp.LiquidityPoolId)
-	case body.LiquidityPoolWithdrawOp != nil:
-		return o.checkOwnPool(body.LiquidityPoolWithdrawOp.LiquidityPoolId)
-	case body.ChangeTrustOp != nil && body.ChangeTrustOp.Line.LiquidityPool != nil:
-		return o.checkShareLine(body.ChangeTrustOp.Line.LiquidityPool.ConstantProduct)
-	case o.isRevocation():
-		return o.checkRedemptions()
-	default:
-		return nil
-	}
+	return cmp.Or(o.checkPools(), o.followNewLines())
 }
 
 // checkFootprint requires that a Soroban operation changes only TTLs and the entries of its read-write footprint. Such operations
