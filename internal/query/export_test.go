@@ -11,3 +11,6 @@ func (h *Handler) ExpirePages() { h.pageDuration = 0 }
 
 // AppendCursorChecksum completes a cursor with a sum.
 var AppendCursorChecksum = appendCursorChecksum
+
+// ListHistoryKeys returns the index keys by which a history is searched.
+var ListHistoryKeys = listHistoryKeys
