@@ -28,6 +28,8 @@ The three known forgeries needed only the sum and the fee. Looking for their rel
 A false refusal halts a real sync, so the check also runs on all recorded meta and on every transaction of stellar-core's test scripts, which have the revocations
 of pool shares that no recorded ledger has. It refuses none. One trap came from stellar-core's source and from no sample: at protocol 20 a classic transaction could carry Soroban resources.
 
+These rules prove amounts. [Other values](unproven-values.md) reached replies too.
+
 ## Cost
 
 `BenchmarkProveChain`, 200,000 transactions, in core-µs a transaction, alternated on three cores of a loaded machine:

@@ -249,7 +249,8 @@ func editEntryData(data xdr.LedgerEntryData, account xdr.AccountId, variant int)
 	case xdr.LedgerEntryTypeLiquidityPool:
 		pool := data.LiquidityPool.Body.ConstantProduct
 		edits = []func(){func() { pool.ReserveA++ }, func() { pool.Params.AssetB = asset }, func() {
-			pool.Params.AssetA, pool.Params.AssetB, pool.ReserveA, pool.ReserveB = pool.Params.AssetB, pool.Params.AssetA, pool.ReserveB, pool.ReserveA
+			pool.Params.AssetA, pool.Params.AssetB = pool.Params.AssetB, pool.Params.AssetA
+			pool.ReserveA, pool.ReserveB = pool.ReserveB, pool.ReserveA
 		}}
 	case xdr.LedgerEntryTypeContractData:
 		edits = []func(){func() { data.ContractData.Val = xdr.ScVal{Type: xdr.ScValTypeScvVoid} }}

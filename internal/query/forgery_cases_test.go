@@ -123,7 +123,9 @@ func TestListsFollowTheNetChangeOfAnEntry(t *testing.T) {
 	t.Parallel()
 	c := newDenseChain(t, 0)
 	holder, other := c.holders[0].Address(), c.holders[1].Address()
-	offer := txnbuild.ManageSellOffer{Selling: c.assets[0], Buying: c.assets[1], Amount: "1", Price: xdr.Price{N: 1, D: 1}, SourceAccount: holder}
+	offer := txnbuild.ManageSellOffer{
+		Selling: c.assets[0], Buying: c.assets[1], Amount: "1", Price: xdr.Price{N: 1, D: 1}, SourceAccount: holder,
+	}
 	c.closeOperations(&offer)
 	offer.OfferID, offer.Amount = 1, "2"
 	claimants := []txnbuild.Claimant{txnbuild.NewClaimant(holder, nil)}

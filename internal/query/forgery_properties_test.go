@@ -246,7 +246,8 @@ func requireEqualReplies(t *testing.T, source *testChain, seed uint64, attemptCo
 		nodes[index] = startNode(t, nodeOptions{source: copied, watermark: last, Options: untimedOptions})
 	}
 	for _, request := range slices.SortedFunc(maps.Keys(requests), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
-		expected, actual := strings.Join(nodes[0].readPages(request[0], request[1]), ""), strings.Join(nodes[1].readPages(request[0], request[1]), "")
+		expected := strings.Join(nodes[0].readPages(request[0], request[1]), "")
+		actual := strings.Join(nodes[1].readPages(request[0], request[1]), "")
 		if expected != actual {
 			offset := 0
 			for offset < min(len(expected), len(actual)) && expected[offset] == actual[offset] {
