@@ -27,6 +27,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
+	"ledgersync/internal/testutil"
 )
 
 var forgerySeedCount = flag.Uint64("forgery-seeds", 1, "the number of seeds of TestAcceptedForgeriesChangeNoReply")
@@ -222,7 +223,7 @@ func listEntryPaths(change *ledgerview.Change, ledger, last chain.Sequence) (pat
 func requireEqualReplies(t *testing.T, source *testChain, seed uint64, attemptCount int) {
 	last := source.GetRange().Last
 	honest, _ := proveChain(t, source, seed, 0)
-	forged, accepted := proveChain(t, source, seed, attemptCount)
+	forged, accepted := proveChain(t, source, seed, attemptCount/testutil.TimeoutFactor) // fewer with the race detector
 	require.Greater(t, len(accepted), int(last), "accepted forgeries")
 	requests := map[[2]string]bool{{"/horizon/operations?limit=200"}: true, {"/horizon/transactions?limit=200"}: true}
 	for _, forgery := range accepted {
