@@ -58,11 +58,11 @@ The first limit was three quarters of the port's connections. With the common li
 leave the port's slots for a pool of their own.
 
 Both SDKs send `cursor=now` again if a stream ends before its first record, and lose what happened between. Such a stream therefore ignores the 55 s timeout
-and the loss of the quorum. An `id` without data would fix this for a browser's `EventSource`, but the SDKs ignore it.
+and the loss of the quorum. [A later entry](stream-cuts.md) adds an ID for an `EventSource`.
 
 ## 404 and 503
 
-Every 404, short page and "latest" passes through one function, which needs a quorum and a node that is at its target or near the tip. Errors of the backend can only
+Every 404, short page and "latest" passes through [one function](end-of-history.md). Errors of the backend can only
 become 503. Unserved routes are 501, not Horizon's 404 `not_implemented`, because clients take any 404 for absent data.
 
 ## Events in exported lakes
