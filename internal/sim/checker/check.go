@@ -34,9 +34,11 @@ type Options struct {
 	Reference *Reference
 	// Endpoints lists the base URLs of the stores that are expected to answer.
 	Endpoints []string
-	// History must be complete: no client may still be running.
+	// History must be complete: no client may still be running. Check lowers the AtMost of each reply that omits a record or an account.
 	History []*Operation
-	// RecordedOnly limits the data that is read back to the checkpoints that History refers to.
+	// CloseTimes may be zero if they are unknown.
+	CloseTimes CloseTimes
+	// RecordedOnly limits the data that is read back to the checkpoints that History refers to. Pages and reports are then not compared.
 	RecordedOnly bool
 	// ReportProgress, if set, receives the count of checked ledgers and their total. It is called concurrently.
 	ReportProgress func(checked, total uint64)
@@ -62,6 +64,7 @@ type finalCheck struct {
 	violations       violationList
 	transactionCount atomic.Uint64
 	paymentStreams   []*Operation // those of the history that have Payments
+	scan             *chainScan   // nil if no reply needs it
 }
 
 // Check validates the history, then reads every ledger and archive file up to
@@ -90,17 +93,20 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 	if err != nil && !errors.Is(err, errUnavailable) {
 		return nil, err
 	}
-	result.Violations = append(CheckHistory(history), f.violations.violations...)
+	result.Violations = append(checkHistory(history, options.CloseTimes), f.violations.violations...)
 	return result, nil
 }
 
 // CheckHistory makes only the checks that need neither the reference nor the node.
-func CheckHistory(history []*Operation) []Violation {
+func CheckHistory(history []*Operation) []Violation { return checkHistory(history, CloseTimes{}) }
+
+func checkHistory(history []*Operation, closeTimes CloseTimes) []Violation {
 	var violations violationList
 	for _, operation := range history {
 		validateReply(operation, &violations)
 	}
 	validateWatermark(history, &violations)
+	validateHistoryEnds(history, closeTimes, &violations)
 	return violations.violations
 }
 
@@ -160,6 +166,9 @@ func (f *finalCheck) checkData(ctx context.Context, history []*Operation) error 
 			byCheckpoint[claim.Ledger.Checkpoint()] = append(byCheckpoint[claim.Ledger.Checkpoint()], observation{claim, operation})
 		}
 	}
+	if !f.RecordedOnly {
+		f.scan = newChainScan(history, f.Reference.Passphrase, f.watermark)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(max(2*runtime.GOMAXPROCS(0), checkpointsPerEndpoint*len(f.clients)), maxConcurrentCheckpoints))
 	var checkedCount atomic.Uint64
@@ -177,5 +186,9 @@ func (f *finalCheck) checkData(ctx context.Context, history []*Operation) error 
 			return err
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	if err == nil && f.scan != nil {
+		f.scan.checkAnswers(history, &f.violations)
+	}
+	return err
 }

@@ -208,6 +208,11 @@ func (c *checkpointCheck) addMeta(operation *Operation, sequence chain.Sequence,
 		c.violations.add(ViolationWrongBytes, "%s: meta_xdr is not a LedgerCloseMeta: %v", operation, err)
 		return
 	}
+	if c.scan != nil {
+		if c.scan.ledgers[sequence], err = c.scan.scanLedger(encoded); err != nil {
+			c.violations.add(ViolationWrongBytes, "%s: scan meta_xdr: %v", operation, err)
+		}
+	}
 	if len(processing) > 0 {
 		c.lastMeta = append(c.lastMeta[:0], encoded...)
 	}

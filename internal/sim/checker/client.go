@@ -45,7 +45,8 @@ type client struct {
 	http     *http.Client
 	// acceptsClearedMerges is true for the engine none; see pendingOutputPattern.
 	acceptsClearedMerges bool
-	accept               string // the Accept header, or empty
+	accept               string            // the Accept header, or empty
+	inspectHeader        func(http.Header) // if set, receives the header of a reply
 }
 
 func newClients(endpoints []string, timeout time.Duration, hasNoMeta bool) []client {
@@ -93,6 +94,9 @@ func (c client) send(ctx context.Context, kind, path string, body []byte, consum
 	if err == nil {
 		defer response.Body.Close()
 		operation.HeadersReceived = time.Since(clockStart)
+		if c.inspectHeader != nil {
+			c.inspectHeader(response.Header)
+		}
 		if response.StatusCode == http.StatusOK {
 			operation.Outcome, err = OutcomeOK, consume(response.Body)
 		} else {

@@ -111,13 +111,16 @@ func (r *Recorder) monitorTip(ctx context.Context) {
 	}
 }
 
-// isClassicPayment reports whether operation is a payment in Horizon's sense, from or to account unless that is empty.
-func isClassicPayment(envelope *xdr.TransactionEnvelope, operation *xdr.Operation, account string) bool {
-	var destination xdr.MuxedAccount
-	source := envelope.SourceAccount()
+func getOperationSource(envelope *xdr.TransactionEnvelope, operation *xdr.Operation) string {
 	if operation.SourceAccount != nil {
-		source = *operation.SourceAccount
+		return operation.SourceAccount.ToAccountId().Address()
 	}
+	return envelope.SourceAccount().ToAccountId().Address()
+}
+
+// listPaymentParties returns the source and the destination of operation, or nil unless it is a classic payment in Horizon's sense.
+func listPaymentParties(envelope *xdr.TransactionEnvelope, operation *xdr.Operation) []string {
+	var destination xdr.MuxedAccount
 	switch body := operation.Body; body.Type {
 	case xdr.OperationTypeCreateAccount:
 		destination = body.CreateAccountOp.Destination.ToMuxedAccount()
@@ -130,9 +133,15 @@ func isClassicPayment(envelope *xdr.TransactionEnvelope, operation *xdr.Operatio
 	case xdr.OperationTypeAccountMerge:
 		destination = *body.Destination
 	default:
-		return false
+		return nil
 	}
-	return account == "" || account == source.ToAccountId().Address() || account == destination.ToAccountId().Address()
+	return []string{getOperationSource(envelope, operation), destination.ToAccountId().Address()}
+}
+
+// isClassicPayment reports whether operation is a classic payment, from or to account unless that is empty.
+func isClassicPayment(envelope *xdr.TransactionEnvelope, operation *xdr.Operation, account string) bool {
+	parties := listPaymentParties(envelope, operation)
+	return parties != nil && (account == "" || slices.Contains(parties, account))
 }
 
 // listClassicPayments returns the IDs of the ledger's successful classic payments of account, or of all if that is empty.

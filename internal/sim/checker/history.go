@@ -49,6 +49,14 @@ type Operation struct {
 	Claims  []Claim        `json:"claims,omitempty"`
 	// Payments is set if a stream delivered any.
 	Payments *StreamedPayments `json:"payments,omitempty"`
+	// EndsHistory is true if the reply says that the network has closed no ledger above the watermark.
+	EndsHistory bool `json:"ends_history,omitempty"`
+	// Target is set for a status, Page for a page of Horizon's API, and Report for the last page of a report.
+	Target *LeaderTarget `json:"target,omitempty"`
+	Page   *Page         `json:"page,omitempty"`
+	Report *Report       `json:"report,omitempty"`
+	// AbsentAccount is the address of an account that Horizon's API did not find.
+	AbsentAccount string `json:"absent_account,omitempty"`
 	// Defect is set if the reply is wrong by itself.
 	Defect *Violation `json:"defect,omitempty"`
 
@@ -115,6 +123,8 @@ const (
 	ViolationDuplicate         ViolationKind = "duplicate"
 	ViolationWrongBytes        ViolationKind = "wrong_bytes"
 	ViolationInvalidReply      ViolationKind = "invalid_reply"
+	ViolationFalseEnd          ViolationKind = "false_end_of_history"
+	ViolationWrongReport       ViolationKind = "wrong_report"
 	ViolationWrongStateHash    ViolationKind = "wrong_state_hash"
 	ViolationWrongDigest       ViolationKind = "wrong_content_digest"
 	ViolationBackwardWatermark ViolationKind = "backward_watermark"
@@ -126,7 +136,7 @@ const (
 )
 
 var promises = map[ViolationKind]int{
-	ViolationGap: 1, ViolationDuplicate: 1, ViolationWrongBytes: 1, ViolationInvalidReply: 1,
+	ViolationGap: 1, ViolationDuplicate: 1, ViolationWrongBytes: 1, ViolationInvalidReply: 1, ViolationFalseEnd: 1, ViolationWrongReport: 1,
 	ViolationWrongStateHash: 2, ViolationWrongDigest: 3, ViolationBackwardWatermark: 4, ViolationWrongBlame: 5,
 }
 

@@ -25,6 +25,9 @@ func (o *Operation) listGroups() []string {
 		return nil
 	case kindPaymentStream: // Its duration is no latency.
 		return []string{o.Kind}
+	case kindWatermark, kindHorizonHealth, kindHorizonLedger, kindHorizonTransaction, kindHorizonAccount, kindHorizonPage,
+		kindStatement, kindHolders, kindSupply, kindTokens: // They may wait for a ledger or scan a range, so each is listed by itself.
+		return []string{o.Kind}
 	case kindStatus, kindProbe:
 		return []string{o.Kind, GroupAll}
 	case kindReadyz, rpc.GetHealthMethodName:

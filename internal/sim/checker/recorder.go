@@ -80,24 +80,21 @@ func (r *Recorder) RecordLeaderStatus(invoked time.Time, status *protocol.Status
 	r.record(operation)
 }
 
-// Run polls the status of every endpoint until ctx ends. With a workload it
-// also sends perSecond requests a second, in turn to each endpoint and without
-// waiting for earlier replies, and runs two deposit monitors. Requests that ctx interrupts are not recorded.
+// Run polls the status of every endpoint until ctx ends. With a workload it also sends perSecond requests a second and
+// those of its applications, and runs two deposit monitors. Requests that ctx interrupts are not recorded.
 func (r *Recorder) Run(ctx context.Context, workload *Workload, perSecond float64) {
 	var group sync.WaitGroup
 	defer r.clients[0].http.CloseIdleConnections()
 	defer group.Wait()
-	perform := func(c client, request request) {
-		if operation := request(c, ctx); ctx.Err() == nil {
+	record := func(operation *Operation) {
+		if ctx.Err() == nil {
 			r.record(operation)
 		}
 	}
-	slots := make([]chan struct{}, len(r.clients))
-	for index, c := range r.clients {
-		slots[index] = make(chan struct{}, maxRequestsPerEndpoint)
+	for _, c := range r.clients {
 		group.Go(func() {
 			for wait.Sleep(ctx, statusInterval) {
-				perform(c, r.pollStatus)
+				record(r.pollStatus(c, ctx))
 			}
 		})
 	}
@@ -108,13 +105,28 @@ func (r *Recorder) Run(ctx context.Context, workload *Workload, perSecond float6
 		group.Go(func() { r.monitorDeposits(ctx, workload.transactions[len(workload.transactions)/4].source, 0) })
 		group.Go(func() { r.monitorTip(ctx) })
 	}
+	group.Go(func() {
+		r.startSessions(ctx, min(applicationRateShare*perSecond, maxApplicationsPerSecond), workload.applications.drawSession, record)
+	})
+	r.startSessions(ctx, perSecond, func(watermark chain.Sequence) session { return newSession(workload.drawRequest(watermark)) }, record)
+}
+
+// startSessions starts perSecond sessions a second, in turn at each endpoint and without waiting for earlier ones.
+// It returns once ctx and all of them have ended.
+func (r *Recorder) startSessions(ctx context.Context, perSecond float64, draw func(chain.Sequence) session, record func(*Operation)) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	slots := make([]chan struct{}, len(r.clients))
+	for index := range slots {
+		slots[index] = make(chan struct{}, maxRequestsPerEndpoint)
+	}
 	start := time.Now()
 	for count := 0; wait.Sleep(ctx, time.Until(start.Add(time.Duration(float64(count)/perSecond*float64(time.Second))))); count++ {
-		index, request := count%len(r.clients), workload.drawRequest(r.getWatermark())
+		index, run := count%len(r.clients), draw(r.getWatermark())
 		select {
 		case slots[index] <- struct{}{}:
 			group.Go(func() {
-				perform(r.clients[index], request)
+				run(ctx, r.clients, index, record)
 				<-slots[index]
 			})
 		default:

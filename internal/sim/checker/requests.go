@@ -27,6 +27,7 @@ func (c client) getStatus(ctx context.Context) (*Operation, *protocol.Status) {
 
 func (o *Operation) addStatus(status *protocol.Status) {
 	o.setWatermark(status.Watermark)
+	o.Target = &LeaderTarget{status.Epoch, status.Target}
 	if status.Watermark > 0 {
 		o.Claims = []Claim{
 			{Fact{subjectLedgerHash, status.Watermark, ""}, status.HeaderHash},

@@ -93,6 +93,7 @@ func (c client) callGetHealth(ctx context.Context) *Operation {
 	operation := c.callRPC(ctx, rpc.GetHealthMethodName, nil, &reply)
 	if operation.Outcome == OutcomeOK {
 		operation.setWatermark(chain.Sequence(reply.LatestLedger))
+		operation.EndsHistory = true
 	}
 	return operation
 }

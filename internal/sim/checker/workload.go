@@ -39,6 +39,7 @@ type Workload struct {
 	// cumulativeWeights is the Zipf distribution over ranks, and rankedKeys gives each rank a fixed random key.
 	cumulativeWeights []float64
 	rankedKeys        []uint32
+	applications      *applications
 }
 
 // NewWorkload samples the reference up to lastCheckpoint. zipf is the skew of key popularity.
@@ -46,12 +47,13 @@ func NewWorkload(ctx context.Context, reference *Reference, lastCheckpoint chain
 	checkpointCount := lastCheckpoint.CheckpointIndex() + 1
 	count := min(checkpointCount, sampledCheckpoints)
 	transactions, accounts := make([][]transactionSample, count), make([][]accountSample, count)
+	subjects := make([]subjectSample, count)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range count {
 		checkpoint := chain.Sequence((index+1)*checkpointCount/count*chain.CheckpointLedgers - 1)
 		group.Go(func() (err error) {
-			transactions[index], accounts[index], err = sampleCheckpoint(ctx, reference, checkpoint)
+			transactions[index], accounts[index], err = sampleCheckpoint(ctx, reference, checkpoint, &subjects[index])
 			return err
 		})
 	}
@@ -62,6 +64,7 @@ func NewWorkload(ctx context.Context, reference *Reference, lastCheckpoint chain
 		passphrase: reference.Passphrase, hasMeta: !reference.HasNoMeta, random: rand.New(rand.NewPCG(uint64(seed), 0)),
 		transactions: slices.Concat(transactions...), accounts: slices.Concat(accounts...),
 	}
+	w.applications = newApplications(w, subjects, checkpointCount, seed)
 	sum := 0.0
 	for rank := range sampledCheckpoints * samplesPerCheckpoint {
 		sum += math.Pow(float64(rank+1), -zipf)
@@ -70,14 +73,21 @@ func NewWorkload(ctx context.Context, reference *Reference, lastCheckpoint chain
 	return w, nil
 }
 
-func sampleCheckpoint(ctx context.Context, reference *Reference, checkpoint chain.Sequence) ([]transactionSample, []accountSample, error) {
+// sampleCheckpoint also fills subjects.
+func sampleCheckpoint(ctx context.Context, reference *Reference, checkpoint chain.Sequence, subjects *subjectSample,
+) ([]transactionSample, []accountSample, error) {
 	records, err := readRecords[xdr.TransactionHistoryEntry](ctx, reference, getCheckpointPath("transactions", checkpoint))
 	if err != nil {
 		return nil, nil, err
 	}
 	var transactions []transactionSample
-	for index := 0; index < len(records); index += 1 + len(records)/samplesPerCheckpoint {
+	step := 1 + len(records)/samplesPerCheckpoint
+	for index := 0; index < len(records); index += step {
 		envelopes := generator.ListEnvelopes(&records[index])
+		subjects.transactionCount += step * len(envelopes)
+		for _, envelope := range envelopes[max(len(envelopes)-samplesPerCheckpoint, 0):] {
+			subjects.addEnvelope(&envelope)
+		}
 		for _, envelope := range envelopes[max(len(envelopes)-1, 0):] { // From protocol 20 on, that is a contract call if there is any.
 			hash, err := network.HashTransactionInEnvelope(envelope, reference.Passphrase)
 			if err != nil {

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/command/verify"
 	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
 )
@@ -38,7 +40,10 @@ func (r *run) checkData(ctx context.Context, status *protocol.Status, history []
 		r.report.addViolation(checker.ViolationGap, "no store is left to serve ledgers 1 to %d", status.Watermark)
 		return nil
 	}
-	violations, err := checkNode(ctx, checker.Options{Reference: r.environment.reference, Endpoints: endpoints, History: history}, r.SkipDataCheck, r.Diagnostics)
+	options := checker.Options{
+		Reference: r.environment.reference, Endpoints: endpoints, History: history, CloseTimes: r.environment.getCloseTimes(),
+	}
+	violations, err := checkNode(ctx, options, r.SkipDataCheck, r.Diagnostics)
 	if err != nil {
 		return err
 	}
@@ -55,6 +60,17 @@ func (r *run) checkData(ctx context.Context, status *protocol.Status, history []
 		r.report.ComparedContentDigest, err = checker.ReadContentDigest(ctx, endpoints, ledger)
 	}
 	return err
+}
+
+func (e *environment) getCloseTimes() checker.CloseTimes {
+	times := checker.CloseTimes{InitialTip: e.manifest.Tip, SyncsOnlyCheckpoints: e.reference.HasNoMeta}
+	if e.network != nil {
+		times.GetCloseTime = func(sequence chain.Sequence) (time.Time, bool) {
+			closed, isClosed := e.network.GetClose(sequence)
+			return closed.ClosedAt, isClosed
+		}
+	}
+	return times
 }
 
 // verifyNode checks every replica, which the queries of the final check do not.
