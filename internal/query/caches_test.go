@@ -32,7 +32,9 @@ func TestNewContentGenerationDropsCachedPaymentsAndTokenSums(t *testing.T) {
 	token := findHolding(t, node.testChain, "tokens")
 	for name, read := range map[string]func(){
 		"payments": func() { node.getJSON("/horizon/accounts/"+node.getRootAddress()+"/payments?limit=200", new(any)) },
-		"tokens":   func() { node.readList(fmt.Sprintf("/v1/accounts/%s/tokens?token=%s&limit=2", token.holder, token.asset), "tokens") },
+		"tokens": func() {
+			node.readList(fmt.Sprintf("/v1/accounts/%s/tokens?token=%s&limit=2", token.holder, token.asset), "tokens")
+		},
 	} {
 		uncachedCount := countReads(read)
 		require.Less(t, countReads(read), uncachedCount, name)
