@@ -7,6 +7,7 @@ import (
 
 	"ledgersync/internal/coordinator/timers"
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	stallTimeout = httpclient.StallTimeout / 2
 	// maxProgressSamples bounds progressHistory.samples.
 	maxProgressSamples = 512
+	// minRateLedgers is the least that the window of a sync's rate holds, since chunks commit whole segments.
+	minRateLedgers = 4 * float64(chain.DefaultSegmentSize)
 )
 
 // progressSum is what a sync has done over some time.
@@ -40,6 +43,8 @@ type progressHistory struct {
 	pending progressSum
 	// ignoredSeconds is how much longer steps are dropped after this process was paused, since reports that had queued arrive at once.
 	ignoredSeconds float64
+	// hasWork is Measurement.HasWork of the last step. Without work the node commits single ledgers at the tip.
+	hasWork bool
 }
 
 // addStep records the progress since the last call. isActive tells whether anything advanced, also if no work was finished.
@@ -86,10 +91,25 @@ func (h *progressHistory) sumWindow(window time.Duration) progressSum {
 	return h.total.add(h.samples[index-1], -1)
 }
 
-// getLedgerRate returns 0 during a stall and in the first second. Its window grows with the age of the sync.
+// getTimeOfLedgers returns the time in which the latest ledgerCount ledgers were committed, or the age of the history.
+func (h *progressHistory) getTimeOfLedgers(ledgerCount float64) time.Duration {
+	for _, sample := range slices.Backward(h.samples) {
+		if h.total.ledgers-sample.ledgers >= ledgerCount {
+			return time.Duration((h.total.seconds - sample.seconds) * float64(time.Second))
+		}
+	}
+	return h.getAge()
+}
+
+// getLedgerRate returns 0 during a stall, in the first second, and before the first commit of a sync. Its window grows with
+// the age of the sync, and spans several commits: between two of them it would have only the ledgers of the follower.
 func (h *progressHistory) getLedgerRate() float64 {
-	recent := h.sumWindow(max(timers.RateWindow, min(h.getAge()/10, time.Minute)))
-	if !h.isCurrent() || recent.seconds < 1 {
+	window := max(timers.RateWindow, min(h.getAge()/10, time.Minute))
+	if h.hasWork {
+		window = max(window, h.getTimeOfLedgers(minRateLedgers))
+	}
+	recent := h.sumWindow(window)
+	if !h.isCurrent() || recent.seconds < 1 || (h.hasWork && recent.ledgers < chain.CheckpointLedgers) {
 		return 0
 	}
 	return max(0, recent.ledgers) / recent.seconds

@@ -138,5 +138,6 @@ func (m *Meter) addMeasurement(current *Measurement) {
 	}
 	isFetching := step.mirrorBytes > 0 && !current.IsOutage
 	hasAdvanced := step.work > 0 || isFetching
+	m.history.hasWork = current.HasWork
 	m.history.addStep(step, hasAdvanced || !current.HasWork)
 }

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/coordinator/survey"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -84,6 +87,34 @@ func TestPauseLeavesTheRealRateOrAnUnknownOne(t *testing.T) {
 			sync.requireTruth(t, 50, 49)
 		})
 	}
+}
+
+func TestRateSpansSeveralCommitsOfASlowSync(t *testing.T) {
+	const ticksPerSecond, commitSeconds = int(time.Second / progressInterval), 11
+	var meter Meter
+	current := Measurement{HasWork: true, Remaining: newBacklog(20000, 20000)}
+	// Two chunks commit a segment each at once, and the follower commits two ledgers a second: 48.5 a second in all.
+	addTick := func(tick int) {
+		current.Time, current.Work = current.Time.Add(progressInterval), current.Work+1
+		current.Ledgers += 2 * progressInterval.Seconds()
+		if current.HasWork && tick%(commitSeconds*ticksPerSecond) == 0 {
+			current.Ledgers += 2 * float64(chain.DefaultSegmentSize)
+		}
+		meter.Update(new(current))
+	}
+	for tick := 1; tick <= 300*ticksPerSecond; tick++ {
+		addTick(tick)
+		if tick < commitSeconds*ticksPerSecond {
+			require.Zero(t, meter.LedgersPerSecond, "tick %d is before the first commit", tick)
+		} else {
+			require.InDelta(t, 0, math.Log2(meter.LedgersPerSecond/48.5), 1, "tick %d has the rate %v", tick, meter.LedgersPerSecond)
+		}
+	}
+	current.HasWork, current.Remaining = false, Backlog{}
+	for tick := range 60 * ticksPerSecond {
+		addTick(tick)
+	}
+	require.InDelta(t, 2, meter.LedgersPerSecond, 0.01, "the rate at the tip")
 }
 
 func TestPlanSharesWorkOnlyWhereALoadPays(t *testing.T) {

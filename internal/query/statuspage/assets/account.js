@@ -7,16 +7,20 @@
 
 // A lookup with one of these parameters lists movements in place of transactions.
 const searchParameters = ["memo", "muxed_id", "asset", "from", "to", "movements"];
+/** @type {Record<string, string>} The class of each type of other payment that has reached the account, or may have. */
+const otherPaymentClasses = { claimed_balance: "ok", unattributed_contract_call: "warning" };
 
 /**
- * @param {Balance[]} balances
+ * @param {string} account
+ * @param {Balance[]} balances those in the state, which has none of a token
  * @param {number} ledger
  */
-function describeBalances(balances, ledger) {
+function describeBalances(account, balances, ledger) {
   return [
     createElement("h3", "", "Balances after ledger ", createLookupLink(ledger), balances.length > 1 ? `, in ${formatCount(balances.length)} assets` : ""),
-    balances.length === 0 ? createElement("p", "muted", "None.") : createElement("div", "scroll balances", createTable(["Asset", ">Balance"], balances.map((line) =>
+    balances.length === 0 ? createElement("p", "muted", "No XLM or issued asset.") : createElement("div", "scroll balances", createTable(["Asset", ">Balance"], balances.map((line) =>
       [createElement("span", "", createAsset(getAsset(line, "asset"), ledger), ...createFreezeNotice(line)), line.balance]))),
+    createElement("p", "muted", "Its ", createStateLink("balances of tokens", { q: account, view: "tokens" }), " are listed separately."),
   ];
 }
 
@@ -75,13 +79,13 @@ async function resolveSearch(account, { memo, muxed_id: muxedID, asset = "", fro
 /**
  * @param {StatementRow[]} rows
  * @param {string} account
- * @param {boolean} isCredited false for payments whose transaction did not credit the account
+ * @param {boolean} isCredited false for other payments, which are no rows of the statement
  */
 function createMovementTable(rows, account, isCredited) {
   const headings = ["Transaction", "Ledger", "Closed", "Type", ">Amount", "Asset", "Counterparty", "Memo", "Muxed ID", ...(isCredited ? [">Balance"] : [])];
   return createTable(headings, rows.map((row) => [
     row.transaction_hash ? createTransactionLink(row.transaction_hash, account) : "", createLookupLink(row.ledger), formatCloseTime(row.closed_at, row.ledger),
-    createElement("span", isCredited ? "" : row.type === "claimed_balance" ? "colored ok" : "colored failure", formatLabel(row.type)), isCredited ? createAmount(row.amount) : row.amount ?? "unknown",
+    createElement("span", isCredited ? "" : `colored ${otherPaymentClasses[row.type] ?? "failure"}`, formatLabel(row.type)), isCredited ? createAmount(row.amount) : row.amount ?? "unknown",
     row.asset ? createAsset(row.asset, row.ledger) : "", row.counterparty ? createParty(row.counterparty) : "",
     createMemo(row), row.muxed_id ?? "", ...(isCredited ? [row.balance ?? "none: the issuer"] : []),
   ]));
@@ -118,7 +122,7 @@ async function describeMovements(account, lookup, coverage) {
     items.length > 0 ? createMovementTable(items, account, true)
       : otherPayments.length > 0 && !isPartial ? createElement("p", "colored warning", `No direct payment matches up to ledger ${formatCount(ledger)}.`)
         : createNoMatchNotice(lookup, ledger, isPartial),
-    ...(otherPayments.length > 0 ? [createElement("h3", "", "Failed payments and claimable balances that match"), createMovementTable(otherPayments, account, false)] : []));
+    ...(otherPayments.length > 0 ? [createElement("h3", "", "Failed payments, contract calls and claimable balances that match"), createMovementTable(otherPayments, account, false)] : []));
   return [
     createElement("h3", "", "Movements, oldest first"),
     ...(endNotes.length > 0 ? endNotes : lookup.to ? notes : []), ...memoNotes, ...addPageLinks(list, lookup, nextCursor),
@@ -170,7 +174,7 @@ function downloadStatement(account, search) {
  */
 function createAccountForms(account, lookup) {
   /** @type {(form: HTMLElement) => Lookup} */
-  const readForm = (form) => Object.fromEntries([...form.querySelectorAll("input")].map(({ name, value }) => [name, name === "memo" ? value : value.trim()]));
+  const readForm = (form) => Object.fromEntries([...form.querySelectorAll("input")].map(({ name, value }) => [name, name === "memo" ? value : normalizeInput(value)]));
   const readLookup = () => ({ q: account, ...readForm(atForm), ...readForm(searchForm) });
   const findMovements = () => openLookup({ ...readLookup(), movements: Object.values(readForm(searchForm)).some(Boolean) ? "" : "all" });
   const downloadMovements = () => {
@@ -230,7 +234,7 @@ async function describeAccountData(account, lookup, coverage) {
   const { ledger, notes } = await resolveLedger(coverage, lookup.at);
   // An account that was merged, or a node without meta, has a history but no balances.
   const [view, entry] = [getView(account, lookup), fetchJSON(`v1/accounts/${account}?ledger=${ledger}`)];
-  const balances = entry.then((reply) => describeBalances(reply.balances, ledger));
+  const balances = entry.then((reply) => describeBalances(account, reply.balances, ledger));
   const list = view === "movements" ? describeMovements(account, lookup, coverage) : view === "signers" ? entry.then(describeSigners)
     : view ? describeStateList(view, account, lookup, ledger)
       : describeTransactionPage(`v1/accounts/${account}/transactions`, { order: "desc", to: String(ledger), movements: "true" }, lookup, account);

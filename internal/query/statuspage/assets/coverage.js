@@ -27,7 +27,7 @@ function createCoverageNotice(coverage) {
  * @param {(at: string) => void} show takes the text of the field
  */
 function createAtForm(lookup, show) {
-  const form = createForm("at-form", lookup, [["at", "As of", "latest, a ledger or 2024-12-31"]], { Show: () => show(form.querySelector("input")?.value.trim() ?? "") });
+  const form = createForm("at-form", lookup, [["at", "As of", "latest, a ledger or 2024-12-31"]], { Show: () => show(normalizeInput(form.querySelector("input")?.value ?? "")) });
   return form;
 }
 

@@ -81,9 +81,17 @@ function formatMuxedAddress(account, muxedID) {
   return encodeAddress([muxedVersionByte, ...decodeAddress(account).slice(1), ...new Uint8Array(id.buffer)]);
 }
 
+/**
+ * Removes the characters that have no glyph, such as the zero-width spaces that chats and documents put into long words.
+ * @param {string} text any input but a memo, of which every byte counts
+ */
+function normalizeInput(text) {
+  return text.replace(/\p{Default_Ignorable_Code_Point}/gu, "").trim();
+}
+
 /** @param {string} text */
 function isSecretKey(text) {
-  return /\bS[A-D][A-Z2-7]{50}/i.test(text);
+  return /\bS[A-D][A-Z2-7]{50}/i.test(normalizeInput(text));
 }
 
 /** @param {string} text */
@@ -110,10 +118,11 @@ function parseIssuedAsset(text) {
 
 /**
  * Tells by its form what the text of the search field names.
- * @param {string} text
+ * @param {string} input
  * @returns {{kind: "ledger" | "transaction" | "account" | "asset" | "claimable_balance", key: string}}
  */
-function parseLookupKey(text) {
+function parseLookupKey(input) {
+  const text = normalizeInput(input);
   if (isSecretKey(text)) throw new Error("This is a secret key. It was not sent anywhere; look up the account ID, which starts with G.");
   const asset = parseIssuedAsset(text);
   if (asset) return { kind: "asset", key: asset };

@@ -36,6 +36,19 @@ async function describeLedger(key, lookup, coverage) {
 }
 
 /**
+ * @param {string} hash
+ * @param {string} [account] whose movements to add
+ * @returns {Promise<Transaction>}
+ */
+function fetchTransaction(hash, account) {
+  return requestOptionalMovements({ account }, (parameters) => fetchJSON(`v1/transactions/${hash}?${formatQuery(parameters)}`)).catch((error) => {
+    if (!(error instanceof ReplyError && error.statusCode === 404)) throw error;
+    throw new Error(`${error.message}. Only transactions are searched by hash. Look up a ledger by its number or time, `
+      + "and a pool by giving its ID as the Asset of an account that holds its shares.");
+  });
+}
+
+/**
  * @param {Lookup} lookup
  * @param {Coverage} coverage
  * @returns {Promise<[string, Content[]]>} the heading and the content
@@ -46,8 +59,7 @@ async function describeLookup(lookup, coverage) {
   if (kind === "account") return [key.startsWith("C") ? "Contract" : "Account", await describeAccount(key, lookup, coverage)];
   if (kind === "asset") return ["Asset", await describeAtLedger(key, lookup, coverage, (ledger) => describeAsset(key, lookup, ledger))];
   if (kind === "claimable_balance") return ["Claimable balance", await describeAtLedger(key, lookup, coverage, (ledger) => describeClaimableBalance(key, ledger))];
-  const transaction = await requestOptionalMovements({ account: lookup.account }, (parameters) => fetchJSON(`v1/transactions/${key}?${formatQuery(parameters)}`));
-  return ["Transaction", describeTransaction(transaction, lookup.account)];
+  return ["Transaction", describeTransaction(await fetchTransaction(key, lookup.account), lookup.account)];
 }
 
 /**
@@ -97,8 +109,8 @@ function restorePosition() {
   if (link) scrollBy(0, link.getBoundingClientRect().top - top);
 }
 
-/** @param {Lookup} lookup by default that of the URL's fragment, which may have none */
-async function showLookup(lookup = Object.fromEntries(new URLSearchParams(location.hash.slice(1)))) {
+/** @param {Lookup} lookup */
+async function showLookup(lookup = getCurrentLookup()) {
   lookupController.abort();
   const { signal } = (lookupController = new AbortController());
   const [card, focusName] = [getElement("lookup"), document.activeElement?.getAttribute("data-focus") ?? undefined];

@@ -56,15 +56,15 @@ const stateLists = {
   claimable_balances: {
     title: "Claimable balances", listNames: ["claimable_balances"], headings: ["ID", ">Amount", "Asset", "Claimants", "Sponsor"],
     describeItem: (/** @type {ClaimableBalance} */ balance, ledger) => [
-      createLink(createShortCode(balance.address), { q: balance.address, at: String(ledger) }), balance.amount, createAsset(balance.asset, ledger),
+      createParty(balance.address), balance.amount, createAsset(balance.asset, ledger),
       createClaimants(balance.claimants), createSponsor(balance),
     ],
   },
   tokens: {
     title: "Tokens", listNames: ["tokens"], headings: ["Token", ">Sum of events", "Movements"],
-    describeItem: (token, ledger, owner) => [
-      createLink(createShortCode(token.contract_id), { q: token.contract_id, view: "holders", at: String(ledger) }), token.balance,
-      createLink("List them", { q: owner, asset: token.contract_id, at: String(ledger) }),
+    describeItem: (token, _ledger, owner) => [
+      createStateLink(createShortCode(token.contract_id), { q: token.contract_id, view: "holders" }), token.balance,
+      createStateLink("List them", { q: owner, asset: token.contract_id }),
     ],
   },
   holders: {

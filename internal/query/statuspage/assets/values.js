@@ -29,6 +29,20 @@ function createLink(label, lookup) {
   return link;
 }
 
+/** @returns {Lookup} that of the URL's fragment, which may have none */
+function getCurrentLookup() {
+  return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+}
+
+/**
+ * Links the state of an address or an asset, as of the same ledger or time as the lookup that shows the link.
+ * @param {Content} label
+ * @param {Lookup} lookup
+ */
+function createStateLink(label, lookup) {
+  return createLink(label, { ...lookup, at: getCurrentLookup().at });
+}
+
 /**
  * Shows only the ends of a long key. Its whole text is still copied.
  * @param {string} key
@@ -44,7 +58,8 @@ function createShortCode(key) {
  * @param {boolean} [isShortened]
  */
 function createLookupLink(key, isShortened = false) {
-  return createLink((isShortened ? createShortCode : createCode)(String(key)), { q: String(key) });
+  const [q, createLabel] = [String(key), isShortened ? createShortCode : createCode];
+  return (hasLookup(q) ? createStateLink : createLink)(createLabel(q), { q });
 }
 
 /** @param {string} address */
@@ -119,10 +134,10 @@ function createPoolName(id, ledger) {
  */
 function createAsset(asset, ledger) {
   if (asset === "XLM" || asset === "native") return "XLM";
-  if (contractPattern.test(asset)) return createElement("span", "", "units of token ", createLink(createShortCode(asset), { q: asset, view: "holders" }));
+  if (contractPattern.test(asset)) return createElement("span", "", "units of token ", createStateLink(createShortCode(asset), { q: asset, view: "holders" }));
   if (!asset.includes(":")) return createElement("span", "", "shares of ", createPoolName(asset, ledger));
   const issuerOffset = asset.lastIndexOf(":") + 1;
-  return createElement("span", "", createLink(asset.slice(0, issuerOffset - 1), { q: asset }), ":", createLookupLink(asset.slice(issuerOffset), true));
+  return createElement("span", "", createStateLink(asset.slice(0, issuerOffset - 1), { q: asset }), ":", createLookupLink(asset.slice(issuerOffset), true));
 }
 
 /** @param {string} base64 */
