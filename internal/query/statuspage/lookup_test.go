@@ -47,12 +47,14 @@ func TestMistypedKeyIsExplained(t *testing.T) {
 		{"c" + innerHash[2:], "has 63 characters, but a transaction hash has 64"},
 		{"BAAD" + accountID[4:], "has 56 characters, but the address of a claimable balance has 58"},
 		{"invoice 7", "first look up the account"},
+		{"\ufeff" + otherAccountID[:30] + "\u00ad" + otherAccountID[30:] + "\u200b", "Balances after ledger"},
 		{keypair.Root("first").Seed(), "secret key"},
 	} {
 		page.Submit("#lookup-input", test[0])
 		page.WaitForText("#lookup", test[1])
 	}
-	page.Require(fmt.Sprintf("!location.href.includes(%q)", keypair.Root("first").Seed()))
+	page.Require(fmt.Sprintf("!location.href.includes(%q)", keypair.Root("first").Seed()),
+		fmt.Sprintf("isSecretKey(%q)", "S\u200b"+keypair.Root("first").Seed()[1:]))
 }
 
 func TestFailedDownloadIsReportedAfterTheUserHasMovedOn(t *testing.T) {

@@ -30,6 +30,7 @@ var feeBumpHash, innerHash = strings.Repeat("1e", 32), strings.Repeat("2f", 32)
 type fakeNode struct {
 	url      string
 	status   atomic.Pointer[protocol.Status] // nil without a quorum
+	warning  atomic.Pointer[string]          // of the watermark
 	isPaused atomic.Bool
 	// A download hangs until abortsDownloads is set.
 	abortsDownloads atomic.Bool
@@ -58,7 +59,7 @@ func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
 	mux.HandleFunc("GET /prefix/{$}", func(writer http.ResponseWriter, _ *http.Request) { statuspage.WritePage(writer, http.StatusOK) })
 	handleJSON("status", func() any { return node.status.Load() })
 	handleJSON("watermark", func() any {
-		return map[string]any{"ledger": status.Watermark, "closed_at": "2024-12-31T10:00:00Z", "following": true}
+		return map[string]any{"ledger": status.Watermark, "closed_at": "2024-12-31T10:00:00Z", "following": true, "warning": node.warning.Load()}
 	})
 	handleJSON("timeline", func() any {
 		var timeline protocol.Timeline

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil/browser"
 	"ledgersync/internal/wire/protocol"
 )
@@ -31,4 +32,28 @@ func TestTimeLeftHasItsDateOrTheReasonForItsAbsence(t *testing.T) {
 		node.status.Store(status)
 		page.WaitForText("#figures", "Time left\n\nunknown\n\n"+expected)
 	}
+}
+
+func TestSyncedNodeThatLagsShowsItsStateAndTheCause(t *testing.T) {
+	t.Parallel()
+	synced := newLargeStatus()
+	synced.State, synced.LagLedgers, synced.Progress.SecondsLeft = protocol.StateSynced, new(chain.Sequence(16)), 0
+	node := startFakeNode(t, synced)
+	node.warning.Store(new("The node is 16 ledgers behind."))
+	page := browser.Open(t, node.url)
+	requireState := func(state, timeLeft string) {
+		page.WaitForText("#state", state)
+		page.WaitForText("#figures", "Time left\n\n"+timeLeft)
+	}
+	requireState("behind", "unknown\n\nthe node is not keeping up")
+	withoutWorkers, withoutTip := *synced, *synced
+	withoutWorkers.Workers = []protocol.WorkerStatus{}
+	node.status.Store(&withoutWorkers)
+	requireState("behind", "unknown\n\nno worker is connected")
+	withoutTip.State, withoutTip.LagLedgers = protocol.StateSyncing, nil
+	node.status.Store(&withoutTip)
+	requireState("syncing", "unknown\n\nthe tip of the network is unknown")
+	node.warning.Store(nil)
+	node.status.Store(synced)
+	requireState("synced", "none")
 }

@@ -30,6 +30,10 @@
 
 // The token lasts as long as the browser tab.
 const tokenKey = "ledgersync.token";
+/** Whether a request has had status 403 since the token was entered. */
+let isTokenInsufficient = false;
+/** The time of the last turn that waitForTurn has given out. */
+let lastTurnTime = 0;
 
 /**
  * The node may search 20 s for a page of a statement, after a wait for memory and before a last read of 10 s each.
@@ -55,18 +59,47 @@ class ReplyError extends Error {
 }
 
 /**
+ * Resolves intervalMs after the previous caller's turn.
+ * @param {number} intervalMs
+ */
+function waitForTurn(intervalMs) {
+  lastTurnTime = Math.max(lastTurnTime, Date.now()) + intervalMs;
+  return new Promise((resolve) => setTimeout(resolve, lastTurnTime - Date.now()));
+}
+
+/**
+ * Repeats a request while it exceeds the limits of the token. All requests then take turns, so that the polls cannot starve a lookup.
+ * @param {string} path relative to the page, so that a proxy may add a prefix
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Response>} with status 429 only if the limits outlast the timeout
+ */
+async function fetchWithinLimits(path, signal) {
+  if (lastTurnTime > Date.now()) await waitForTurn(1000);
+  for (;;) {
+    const token = sessionStorage.getItem(tokenKey);
+    // The base leaves out credentials of the page's URL, which fetch refuses.
+    const response = await fetch(new URL(path, location.origin + location.pathname), { headers: token ? { Authorization: `Bearer ${token}` } : {}, signal });
+    if (response.status !== 429) return response;
+    const refusal = new Response(await response.blob(), response);
+    const delayMs = 1000 * (Number(response.headers.get("Retry-After")) || 1);
+    if (delayMs >= getTimeoutMs(path)) return refusal;
+    await waitForTurn(delayMs);
+    if (signal?.aborted) return refusal;
+  }
+}
+
+/**
  * Reads the reply to a request. A failure of the browser's own gets a message for the reader.
  * @template Result
- * @param {string} path relative to the page, so that a proxy may add a prefix
+ * @param {string} path
  * @param {(response: Response) => Promise<Result>} readBody
  * @param {AbortSignal} [signal]
  */
 async function sendRequest(path, readBody, signal) {
-  const token = sessionStorage.getItem(tokenKey);
   try {
-    // The base leaves out credentials of the page's URL, which fetch refuses.
-    const response = await fetch(new URL(path, location.origin + location.pathname), { headers: token ? { Authorization: `Bearer ${token}` } : {}, signal });
+    const response = await fetchWithinLimits(path, signal);
     if (response.ok) return await readBody(response);
+    isTokenInsufficient ||= response.status === 403;
     const body = await response.json().catch(() => ({}));
     throw new ReplyError(response.status, body.message ?? `The server answered with HTTP status ${response.status}.`);
   } catch (error) {

@@ -28,18 +28,23 @@ function formatEndTime(secondsLeft) {
  * Returns why the time left is unknown.
  * @param {NodeStatus} node
  */
-function explainMissingEstimate({ halt, state, workers, mirrors, clone }) {
+function explainMissingEstimate({ halt, state, workers, mirrors, clone, lag_ledgers: lag }) {
   const leases = workers.flatMap((worker) => worker.leases);
   if (halt) return "the sync cannot finish";
-  if (state !== "syncing") return state;
+  if (state !== "syncing" && state !== "synced") return state;
   if (workers.length === 0) return "no worker is connected";
+  if (lag === null) return "the tip of the network is unknown";
+  if (state === "synced") return "the node is not keeping up with the network";
   if (!clone && mirrors.length > 0 && mirrors.every((mirror) => mirror.failing_since)) return "every mirror is failing";
   if (leases.length > 0 && leases.every((lease) => lease.loading)) return "the workers are loading their snapshots";
   return "an estimate needs more measured progress";
 }
 
-/** @param {NodeStatus} node */
-function renderFigures(node) {
+/**
+ * @param {NodeStatus} node
+ * @param {boolean} isCurrent whether it is synced, and known to be at the tip
+ */
+function renderFigures(node, isCurrent) {
   const { progress } = node;
   const isSynced = node.state === "synced";
   const mirrorRate = node.mirrors.reduce((sum, mirror) => sum + mirror.bytes_per_second, 0);
@@ -57,8 +62,8 @@ function renderFigures(node) {
     ["Work done", `${(isSynced ? 100 : Math.floor(1000 * progress.fraction) / 10).toFixed(1)}%`, anchored || `${formatCount(progress.ledgers_committed)} committed`],
     ["Ledgers a second", hasRate ? compactFormat.format(Math.round(10 * progress.ledgers_per_second) / 10) : "unknown",
       `${inflow}${progress.limit ? `; limited by ${limitNames[progress.limit] ?? progress.limit}` : ""}`],
-    ["Time left", hasEstimate ? formatDuration(progress.seconds_left) : isSynced ? "none" : "unknown",
-      hasEstimate ? `until about ${formatEndTime(progress.seconds_left)}` : explainMissingEstimate(node)],
+    ["Time left", hasEstimate ? formatDuration(progress.seconds_left) : isCurrent ? "none" : "unknown",
+      hasEstimate ? `until about ${formatEndTime(progress.seconds_left)}` : isCurrent ? node.state : explainMissingEstimate(node)],
     [node.following ? "Behind the tip" : "Behind the target", node.lag_ledgers === null ? "unknown" : formatCount(node.lag_ledgers),
       node.lag_ledgers === null ? evidence : node.following && isSynced ? `ledgers; tip age ${formatDuration(node.tip_age_seconds)}` : "ledgers"],
     ["Leases lost", formatCount(progress.leases_lost),
@@ -212,14 +217,26 @@ function renderState(state) {
 }
 
 /**
+ * Returns the node's state, or a more exact name for it.
+ * @param {NodeStatus} node
+ * @param {string | null} warning
+ */
+function getStateName({ state, clone, lag_ledgers: lag }, warning) {
+  if (state === "synced") return lag === null ? "unconfirmed" : warning ? "behind" : state;
+  return clone && state === "syncing" ? "cloning" : state;
+}
+
+/**
  * @param {NodeStatus} node
  * @param {Sample[]} samples
+ * @param {string | null} warning that of the watermark
  */
-function renderNode(node, samples) {
-  renderState(node.state === "synced" && node.lag_ledgers === null ? "unconfirmed" : node.clone && node.state === "syncing" ? "cloning" : node.state);
+function renderNode(node, samples, warning) {
+  const stateName = getStateName(node, warning);
+  renderState(stateName);
   setContent("identity", `${node.identity.network_passphrase} · engine ${node.identity.engine} · leader ${node.leader}, epoch ${node.epoch}`);
   renderAlerts(node);
-  renderFigures(node);
+  renderFigures(node, stateName === "synced");
   renderHistory(node, samples);
   renderMirrors(node);
   renderWorkers(node);
