@@ -8,7 +8,7 @@ A model acting as a new user of the status page.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| "Balances: None" for a contract with only tokens | The state has no balances of tokens | The text names what is absent, and links the tokens. They are not summed unasked, which can take minutes | `TestPagePointsFromEmptyBalancesToTokens` |
+| "Balances: None" for a contract with only tokens | The state has no balances of tokens | The text names what is absent, and links the tokens. They are not summed unasked, since that reads all of the holder's events | `TestPagePointsFromEmptyBalancesToTokens` |
 | No field for another token after a `monitor` token | Only a 401 of the status showed it | Any 403 shows it too, and the polls go on | `TestPageAsksForAnotherTokenIfAScopeIsMissing` |
 | A holder or an asset of a past state opened the latest | Each link chose its own ledger | `createStateLink` gives every such link the lookup's **As of** | `TestPageLinksKeepTheLedgerOfAPastState` |
 | "synced" at 16 ledgers behind, and no cause without a network | The state tolerates a lag | The badge is `behind` while `/v1/watermark` warns, and "Time left" gives the cause | `TestSyncedNodeThatLagsShowsItsStateAndTheCause` |
