@@ -58,7 +58,7 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	}
 	if content.UnprovenCause != "" {
 		if isCacheable = false; request.Header.Get(archive.AcceptUnprovenMergesHeader) != "true" {
-			return fmt.Errorf("%w: the state file of checkpoint %d was cloned, and its pending merges have no proof yet: %s",
+			return fmt.Errorf("%w: the pending merges of the state file of checkpoint %d have no proof yet: %s",
 				reader.ErrUnavailable, file.Checkpoint, content.UnprovenCause)
 		}
 	}

@@ -42,6 +42,8 @@ type lease struct {
 	// assignedFirst is the coordinator's Range.First, after which a fallback may start.
 	assignedFirst              chain.Sequence
 	hasUnusualStart, isShallow atomic.Bool
+	// hasStoredState is set once a store has supplied a state file.
+	hasStoredState atomic.Bool
 	// homes holds the bucketHome of each bucket of the start snapshot, by hash.
 	homes sync.Map
 	// inputOrigins holds the inputSource of each checkpoint whose input came from a clone source.

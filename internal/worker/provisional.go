@@ -58,8 +58,11 @@ func (r *replayer) openSession(opener engine.Engine, start *chain.Ledger) (err e
 		return l.getProvenHeaders(ctx, checkpoint, l.MergeAnchors)
 	}
 	p := &provisionalStart{resolver: pendingmerge.NewResolver(l.node.source.pool, start, getHeaders), opener: opener, ledger: start, replayer: r}
-	if start != nil && slices.Contains(l.UnprovenStates, start.Sequence) {
-		p.resolver.GetStoredState = l.node.source.getStoredState
+	p.resolver.GetStoredState = func(ctx context.Context, checkpoint *chain.Ledger) *archive.State {
+		if !l.hasStoredState.Load() { // A start from a mirror does not wait for the stores again.
+			return nil
+		}
+		return l.node.source.getStoredState(ctx, checkpoint)
 	}
 	if r.session, err = p.openSession(l.ctx); err == nil && p.resolver.IsProvisional() {
 		r.provisional = p

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"ledgersync/internal/source/mirror"
@@ -93,19 +92,19 @@ func (s *source) getStateSources(checkpoint *chain.Ledger) (mirrors, stores part
 	return partSource[[]byte]{role: roleMirrors, read: readMirrors}, partSource[[]byte]{role: roleOptional, read: readStores}
 }
 
-// fetchStoredState returns the verified state file of checkpoint from a segment, without unproven pending merges.
+// fetchStoredState returns the verified state file of checkpoint from a segment, without its pending merges. Neither a hash nor
+// a receipt covers those, and any copy may have false ones from a clone of an earlier release, so pendingmerge.Resolver proves them.
 func (s *source) fetchStoredState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error) {
 	state := s.getStoredState(ctx, checkpoint)
 	if state == nil {
 		return nil, fmt.Errorf("no store has the state file of checkpoint %d", checkpoint.Sequence)
 	}
-	if slices.Contains(getLease(ctx).UnprovenStates, checkpoint.Sequence) {
-		state.ClearPendingMerges()
-	}
+	getLease(ctx).hasStoredState.Store(true)
+	state.ClearPendingMerges()
 	return state.Encode(), nil
 }
 
-// getStoredState implements pendingmerge.Resolver.GetStoredState.
+// getStoredState returns the verified state file of checkpoint from a segment, or nil. Its pending merges are unproven.
 func (s *source) getStoredState(ctx context.Context, checkpoint *chain.Ledger) *archive.State {
 	stores, _, _ := s.worker.getStores()
 	data, err := s.worker.storeClient.FetchState(ctx, stores, checkpoint.Sequence)

@@ -66,8 +66,6 @@ type Planner struct {
 	workers     map[string]*worker
 	rejected    map[int]bool
 	unprovable  map[int]bool // see protocol.CloneResult.NeedsReplay
-	// stored holds, by aligned range, the last ledger that a request of this Planner has stored.
-	stored map[int]chain.Sequence
 	// failingSince is the first transient failure after the last success, or zero.
 	failingSince time.Time
 }
@@ -77,7 +75,6 @@ func New(size chain.SegmentSize, anchors *trust.Anchors, contentDigest chain.Anc
 	return &Planner{
 		size: size, anchors: anchors, contentDigest: contentDigest, hasMeta: hasMeta, sourceTimeout: SourceTimeout,
 		workers: map[string]*worker{}, attempts: map[int]*attempt{}, rejected: map[int]bool{}, unprovable: map[int]bool{},
-		stored: map[int]chain.Sequence{},
 	}
 }
 
@@ -158,9 +155,6 @@ func (p *Planner) IsRejected(ledgers chain.Range) bool {
 	return p.rejected[p.size.Index(ledgers.First)]
 }
 
-// HasStored reports whether a request of p has stored, and so proven, the segment that ends with last.
-func (p *Planner) HasStored(last chain.Sequence) bool { return p.stored[p.size.Index(last)] == last }
-
 // DisconnectStore forgets the segments that a store has found.
 func (p *Planner) DisconnectStore(name string) { p.found.removeStore(name) }
 
@@ -177,7 +171,6 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 	silentSince := p.workers[name].fetchTime
 	switch {
 	case result.IsStored:
-		p.stored[index] = result.Range.Last
 		*state = attempt{retryTime: now.Add(reportGrace)}
 		p.failingSince = time.Time{}
 		return

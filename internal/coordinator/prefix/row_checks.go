@@ -45,7 +45,7 @@ func (p *Prefix) ListUnprovenStates(ledgers chain.Range) (checkpoints []chain.Se
 	stitched, startIndex := p.Stitcher.GetReceipts(), p.Size.Index(ledgers.First)-1
 	if startIndex >= len(stitched) { // The start snapshot may come from a segment that is not stitched yet.
 		for _, segment := range p.Table.FindChain(startIndex, inventory.Existing) {
-			if segment.Receipt != nil && p.hasUnprovenMerges(segment.Receipt) {
+			if segment.Receipt != nil && segment.Receipt.IsCloned(segment.Range.Last) {
 				return []chain.Sequence{p.Size.Range(startIndex).Last}
 			}
 		}
@@ -55,21 +55,11 @@ func (p *Prefix) ListUnprovenStates(ledgers chain.Range) (checkpoints []chain.Se
 		end = min(end, p.Size.Index(ledgers.Last))
 	}
 	for index := max(startIndex, 0); index < end; index++ {
-		if p.hasUnprovenMerges(stitched[index]) {
+		if stitched[index].IsCloned(stitched[index].Range.Last) {
 			checkpoints = append(checkpoints, stitched[index].Range.Last)
 		}
 	}
 	return checkpoints
-}
-
-// hasUnprovenMerges reports whether the segment of receipt may have pending merges that only a clone source has stated. The first
-// release with clones neither proved nor marked them, so a cloned segment counts as proven only if this leader had it cloned.
-func (p *Prefix) hasUnprovenMerges(receipt *chain.Receipt) bool {
-	isCloned := slices.ContainsFunc(receipt.Provenance, func(run chain.Provenance) bool { return run.ClonedFrom != "" })
-	if stitcher.FindMergeSource(receipt) != "" {
-		return true
-	}
-	return isCloned && !p.Clones.HasStored(receipt.Range.Last)
 }
 
 // findOpenRowCheck returns the check that path, the stitchable segments of the aligned range with the given index, has yet to pass, or nil.

@@ -41,6 +41,11 @@ func (r *Receipt) Equal(other *Receipt) bool {
 		slices.Equal(r.CheckpointDigests, other.CheckpointDigests)
 }
 
+// IsCloned reports whether this copy of ledger came from a clone source.
+func (r *Receipt) IsCloned(ledger Sequence) bool {
+	return slices.ContainsFunc(r.Provenance, func(run Provenance) bool { return run.Range.Contains(ledger) && run.ClonedFrom != "" })
+}
+
 // GetRunningDigest returns the running digest of ledger Range.Last.
 func (r *Receipt) GetRunningDigest() Hash { return r.CheckpointDigests[len(r.CheckpointDigests)-1] }
 

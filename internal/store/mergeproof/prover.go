@@ -1,8 +1,9 @@
 // Package mergeproof is the migration of the state files that the first releases cloned.
 //
 // No hash covers the pending merges of a state file, and the first releases cloned them without a proof and without
-// a record of that. So a store serves a cloned state file only with its own proof mark. A mark names the content of
-// the file, which makes it valid for any copy. The proof needs later segments, and a read with a mark needs none.
+// a record of that. Replay then copied them into later state files. So a store serves a state file with a merge
+// that its segment's replay has not computed only with its own proof mark. A mark names the content of
+// the file, which makes it valid for any copy. The proof needs other segments, and a read with a mark needs none.
 package mergeproof
 
 import (
@@ -15,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/platform/wait"
@@ -48,11 +50,13 @@ type Options struct {
 	IsBusy func() bool
 }
 
-// Prover proves the pending merges of cloned state files from the stitched segments of all stores.
+// Prover proves the pending merges of state files from the stitched segments of all stores.
 type Prover struct {
 	options Options
 	history *clonesource.History
 	log     *statefile.SegmentIDLog
+	// origins holds, by level, the latest result of Reader.ReadReplayedState. Many state files share the origin of a deep merge.
+	origins [archive.LevelCount]atomic.Pointer[archive.State]
 
 	mutex sync.Mutex
 	// marks has the ledgers of each proven state file's checkpoint, with the start of that file's SHA-256 as Digest.
@@ -78,18 +82,26 @@ func Open(options Options) *Prover {
 }
 
 // ProveState is segmentstore.Options.ProveMerges.
-// It returns nil if the state file of checkpoint in source has a mark, or gets one now.
+// It returns nil if the state file of checkpoint in source has a mark, gets one now, or needs none.
 func (p *Prover) ProveState(ctx context.Context, source *segment.Reader, checkpoint chain.Sequence) error {
-	mark, err := computeMergeMark(source, checkpoint)
+	content, err := readStateFile(source, checkpoint)
 	if err != nil {
 		return err
 	}
+	digest := sha256.Sum256(content)
+	mark := chain.SegmentID{Range: checkpoint.CheckpointRange(), Digest: binary.BigEndian.Uint64(digest[:])}
 	if p.hasMark(mark) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, mergeProofTimeout)
 	defer cancel()
-	if err := p.history.ProveStoredMerges(ctx, source, checkpoint, p.options.Reader.GetReportedLedger()); err != nil {
+	needsMark := true
+	if source.Info().Receipt.IsCloned(checkpoint) {
+		err = p.history.ProveStoredMerges(ctx, source, checkpoint, p.options.Reader.GetReportedLedger())
+	} else {
+		needsMark, err = p.proveInheritedMerges(ctx, source, content)
+	}
+	if err != nil || !needsMark {
 		return err
 	}
 	p.mutex.Lock()
@@ -99,13 +111,12 @@ func (p *Prover) ProveState(ctx context.Context, source *segment.Reader, checkpo
 	return nil
 }
 
-func computeMergeMark(source *segment.Reader, checkpoint chain.Sequence) (chain.SegmentID, error) {
-	hasher := sha256.New()
+func readStateFile(source *segment.Reader, checkpoint chain.Sequence) ([]byte, error) {
 	file, err := source.OpenFile(archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint})
-	if err == nil {
-		_, err = io.Copy(hasher, file)
+	if err != nil {
+		return nil, err
 	}
-	return chain.SegmentID{Range: checkpoint.CheckpointRange(), Digest: binary.BigEndian.Uint64(hasher.Sum(nil))}, err
+	return io.ReadAll(file)
 }
 
 func (p *Prover) hasMark(mark chain.SegmentID) bool {
@@ -126,7 +137,7 @@ func (p *Prover) FlushMarks() error {
 	})
 }
 
-// ProveSegments proves the state files that no client has asked for, and so finds a false one.
+// ProveSegments proves the cloned state files that no client has asked for, and so finds a false one.
 // What it cannot prove yet waits for the next pass.
 func (p *Prover) ProveSegments(ctx context.Context, segments *segmentstore.Store) {
 	start, settled := time.Now(), map[segmentstore.SegmentFile]bool{}
@@ -140,7 +151,7 @@ func (p *Prover) ProveSegments(ctx context.Context, segments *segmentstore.Store
 	wait.Sleep(ctx, min(mergePassDivisor*time.Since(start), maxMergePassDelay))
 }
 
-// proveSegment reports whether no state file of ledgers lacks a proof. It takes nothing from a sync that the store limits.
+// proveSegment reports whether no cloned state file of ledgers lacks a proof. It takes nothing from a sync that the store limits.
 func (p *Prover) proveSegment(ctx context.Context, segments *segmentstore.Store, ledgers chain.Range) (isSettled bool) {
 	if ledgers.Last > p.options.Reader.GetReportedLedger() {
 		return false
@@ -152,7 +163,12 @@ func (p *Prover) proveSegment(ctx context.Context, segments *segmentstore.Store,
 		return false
 	}
 	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
-		if unprovenCause, err := segments.CheckClonedMerges(ctx, checkpoint); err != nil || unprovenCause != "" {
+		var unprovenCause string
+		isCloned, err := segments.IsCloned(checkpoint)
+		if isCloned {
+			unprovenCause, err = segments.CheckMerges(ctx, checkpoint)
+		}
+		if err != nil || unprovenCause != "" {
 			return false
 		}
 	}

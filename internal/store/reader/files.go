@@ -31,7 +31,7 @@ type readFileRequest struct {
 	MaxBytes   int64 // ignored for a derived file, which is computed as a whole
 	// KeepsDamage selects segmentstore.Store.PeekFile.
 	KeepsDamage bool
-	// ChecksMerges asks for segmentstore.Store.CheckClonedMerges first.
+	// ChecksMerges asks for segmentstore.Store.CheckMerges first.
 	ChecksMerges bool
 }
 
@@ -54,7 +54,7 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 	var unprovenCause string
 	if request.ChecksMerges {
 		var err error
-		if unprovenCause, err = e.segments.CheckClonedMerges(e.ctx, request.Checkpoint); err != nil {
+		if unprovenCause, err = e.segments.CheckMerges(e.ctx, request.Checkpoint); err != nil {
 			return nil, err
 		}
 	}
@@ -97,7 +97,7 @@ type File struct {
 	WriteStream func(io.Writer) error
 	// MemoryBytes is the part of the file that is held in memory at first.
 	MemoryBytes int64
-	// UnprovenCause, unless it is empty, is why the pending merges of a cloned state file have no proof.
+	// UnprovenCause, unless it is empty, is why the pending merges of a state file have no proof.
 	UnprovenCause string
 	// isArchiveFile is false for a file that needs segment.ConvertFile.
 	isArchiveFile bool

@@ -153,6 +153,7 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	readExcerptOperation.register(mux, r)
 	findTimeOperation.register(mux, r)
 	readFileOperation.register(mux, r)
+	readReplayedStateOperation.register(mux, r)
 	readLayoutOperation.register(mux, r)
 	findBucketOperation.register(mux, r)
 	findTransactionOperation.register(mux, r)

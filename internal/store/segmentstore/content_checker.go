@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -47,19 +46,11 @@ func (c *contentChecker) proveContent(ctx context.Context, source *segment.Reade
 	return source.ProvePageChecksums(func(source *segment.Reader) error { return c.checkContent(ctx, source) })
 }
 
-// checkClonedMerges ignores what the provenance says about the merges, since the first release with clones recorded nothing there.
-func (c *contentChecker) checkClonedMerges(
+// checkMerges ignores what the provenance says about the merges, since the first release with clones recorded nothing there.
+func (c *contentChecker) checkMerges(
 	ctx context.Context, source *segment.Reader, checkpoint chain.Sequence,
 ) (unprovenCause string, _ error) {
-	info := source.Info()
-	isCloned := slices.ContainsFunc(info.Receipt.Provenance, func(run chain.Provenance) bool {
-		return run.Range.Contains(checkpoint) && run.ClonedFrom != ""
-	})
-	isProvable := c.proveMerges != nil && info.Capabilities.Has(chain.CapabilityMeta)
-	if !isCloned {
-		return "", nil
-	}
-	if !isProvable {
+	if c.proveMerges == nil || !source.Info().Capabilities.Has(chain.CapabilityMeta) {
 		return "", nil
 	}
 	switch err := c.proveMerges(ctx, source, checkpoint); {

@@ -152,7 +152,7 @@ func (s *Store) adoptFile(ctx context.Context, path string, file *entry) error {
 		return err
 	}
 	for checkpoint := file.id.Range.First.Checkpoint(); checkpoint <= file.id.Range.Last; checkpoint += chain.CheckpointLedgers {
-		if _, err := s.checker.checkClonedMerges(ctx, opened.reader, checkpoint); err != nil {
+		if _, err := s.checker.checkMerges(ctx, opened.reader, checkpoint); err != nil {
 			return err
 		}
 	}

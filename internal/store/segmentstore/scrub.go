@@ -175,12 +175,21 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 	return slices.DeleteFunc(checks, func(check Check) bool { return check.Range.First == 0 }), nil
 }
 
-// CheckClonedMerges quarantines the stitched segment of checkpoint if it was cloned with a false pending merge in that state file.
-// unprovenCause is not empty if the file was cloned, and Options.ProveMerges has no proof of it.
-func (s *Store) CheckClonedMerges(ctx context.Context, checkpoint chain.Sequence) (unprovenCause string, _ error) {
+// CheckMerges quarantines the stitched segment of checkpoint if that state file has a false pending merge.
+// unprovenCause is not empty if Options.ProveMerges has no proof of it.
+func (s *Store) CheckMerges(ctx context.Context, checkpoint chain.Sequence) (unprovenCause string, _ error) {
 	err := s.ReadInScope(ScopeStitched, checkpoint, func(source *segment.Reader) (err error) {
-		unprovenCause, err = s.checker.checkClonedMerges(ctx, source, checkpoint)
+		unprovenCause, err = s.checker.checkMerges(ctx, source, checkpoint)
 		return err
 	})
 	return unprovenCause, err
+}
+
+// IsCloned reports whether the stitched copy of ledger came from a clone source.
+func (s *Store) IsCloned(ledger chain.Sequence) (isCloned bool, _ error) {
+	err := s.ReadInScope(ScopeStitched, ledger, func(source *segment.Reader) error {
+		isCloned = source.Info().Receipt.IsCloned(ledger)
+		return nil
+	})
+	return isCloned, err
 }

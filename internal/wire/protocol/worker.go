@@ -76,7 +76,7 @@ type Lease struct {
 	// StitchedFingerprints holds the chain.Receipt.Fingerprints of the stitched ledgers from Range.First.
 	StitchedFingerprints []byte `json:",omitempty"`
 	// UnprovenStates holds, in ascending order, the last ledger of each stitched segment that precedes
-	// a segment of Range and may have pending merges that only a clone source has stated.
+	// a segment of Range and was cloned. Its state file may omit a pending merge, whose output the node then lacks.
 	UnprovenStates []chain.Sequence `json:",omitempty"`
 	// CloneSources supply headers, transactions and meta beside the mirrors.
 	CloneSources []CloneSource `json:",omitempty"`
