@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -113,8 +114,61 @@ func TestReplayAfterAnUnmarkedCloneCopiesNoFalseMerge(t *testing.T) {
 				return status.Watermark == 959
 			})
 			for _, checkpoint := range []chain.Sequence{831, 959} {
-				requireTrueStateFile(t, source.ArchiveDirectory, node.url, checkpoint)
+				if index != 5 { // The cloned segment is refuted and replayed, which proves the merge into level 5.
+					requireTrueStateFile(t, source.ArchiveDirectory, node.url, checkpoint)
+					continue
+				}
+				path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)
+				downloadBody(t, node.url+"/archive/"+path, http.StatusServiceUnavailable)
+				requireTrueUnprovenStateFile(t, source.ArchiveDirectory, node.url, path)
 			}
 		})
 	}
+}
+
+// requireTrueUnprovenStateFile compares the state file at path with that of the archive, whether or not the node at url has its proof.
+func requireTrueUnprovenStateFile(t *testing.T, archiveDirectory, url, path string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/archive/"+path, nil)
+	require.NoError(t, err)
+	request.Header.Set(archive.AcceptUnprovenMergesHeader, "true")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	actual, err := archive.ParseState(content)
+	require.NoError(t, err)
+	expected, err := archive.ParseState([]byte(readTextFile(t, filepath.Join(archiveDirectory, path))))
+	require.NoError(t, err)
+	require.Equal(t, expected.Levels, actual.Levels, path)
+}
+
+// An earlier release has replayed ledgers 768..1023 from a false merge into level 5, which began at ledger 512 and is committed by
+// ledger 1024. No segment is marked as cloned, as after the repair of the cloned one.
+func TestFalseMergeOfAReplayedSegmentIsNeitherUsedNorServed(t *testing.T) {
+	t.Parallel()
+	parameters := generatortest.NewPublicParameters(1087, 2)
+	parameters.Upgrades = parameters.Upgrades[:1]
+	source, ledgers, directory := generatortest.GenerateFrom(t, parameters), chain.Range{First: 768, Last: 1023}, t.TempDir()
+	replayed, mirrorFlag := segmenttest.ReplayChain(t, source, ledgers.Last), "--mirror="+source.ArchiveDirectory
+	trustFlag := "--trusted-hash=" + formatLedgerHash(ledgers.Last, replayed.GetLedger(ledgers.Last).Hash)
+	startCommand(t, listSyncArguments(directory, []string{mirrorFlag, trustFlag, "--exit-when-synced"})...).requireExit(t, exitSuccess)
+	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
+		replayed.EditState(t, checkpoint, func(state *archive.State) { state.Levels[5].Next.Output = state.Levels[0].Curr })
+	}
+	replaceSegmentFile(t, listStoreSegments(t, filepath.Join(directory, "store-0"))[3], replayed.WriteSegment(t, ledgers))
+
+	node := startNodeIn(t, directory, "", mirrorFlag, "--trusted-hashes", source.TrustedHashesPath)
+	node.waitForStatus(t, "the end of the sync", func(status *protocol.Status) bool {
+		require.Nil(t, status.Halt)
+		return status.Watermark == 1087
+	})
+	requireTrueStateFile(t, source.ArchiveDirectory, node.url, 831)
+}
+
+// replaceSegmentFile writes content in place of the segment file at path, whose name ends with its size.
+func replaceSegmentFile(t *testing.T, path string, content []byte) {
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.WriteFile(fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(content)), content, 0o600))
 }

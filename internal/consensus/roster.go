@@ -35,7 +35,7 @@ func (r *roster) checkReports(reports []report) error {
 		return fmt.Errorf("waiting for %s: a majority of the voters has stopped or restarted, and an absent member may hold a higher "+
 			"watermark. Start each one, or run 'ledgersync member remove --lost NAME' for each that is gone", joinMembers(absent))
 	}
-	return cmp.Or(r.checkLosses(reports), r.checkSuccessors(reports), r.checkRemainingDisks(reports))
+	return cmp.Or(checkMigratedReports(reports), r.checkLosses(reports), r.checkSuccessors(reports), r.checkRemainingDisks(reports))
 }
 
 // checkRemainingDisks returns an error if a member is left out although the others' disks may lack later commands and members.

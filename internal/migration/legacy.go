@@ -209,7 +209,10 @@ func (d *legacyDirectory) writeRecord() error {
 
 // convertSnapshot returns what writeRecord stores.
 func (d *legacyDirectory) convertSnapshot() nodestate.Snapshot {
-	return nodestate.Snapshot{
-		Owner: d.owner, Chain: d.getStoreChain(), Consensus: d.convertState(), Committed: d.reported, WriteCount: d.generation + 2,
+	snapshot := nodestate.Snapshot{Owner: d.owner, Chain: d.getStoreChain(), Consensus: d.convertState(), WriteCount: d.generation + 2}
+	// A store serves Committed without a quorum. An adopted directory may be another node's until a cold start has compared it.
+	if d.record.NodeID != "" {
+		snapshot.Committed = d.reported
 	}
+	return snapshot
 }

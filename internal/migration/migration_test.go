@@ -293,6 +293,18 @@ func TestStoreIsMigratedOnAFullDisk(t *testing.T) {
 	})
 }
 
+// Only the cold start can tell that an adopted store is another node's, so nothing is served before it.
+func TestAdoptedStoreHasNoCommittedLedger(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, release migrationtest.Release, directory string) {
+		path := filepath.Join(directory, "node", "store-0")
+		node := inspectNode(t, path)
+		require.NoError(t, AdoptDirectory(vfs.OS{}, path, node.NodeID, node.StoreNames))
+		snapshot, err := openSnapshot(vfs.OS{}, path, node.NodeID)
+		require.NoError(t, err)
+		require.Equal(t, release.HasNodeID, snapshot.Committed > 0, "Committed is %d", snapshot.Committed)
+	})
+}
+
 func TestOnlyStoreOfAnotherNodeIsNotMergedWithACatalog(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, release migrationtest.Release, directory string) {
 		catalog, stores := filepath.Join(directory, "cluster", "coordinator-0"), listMemberDirectories(t, filepath.Join(directory, "node"))[1:]

@@ -135,39 +135,17 @@ func (m *mergedNode) addDigests(digests digestList) error {
 	return nil
 }
 
-// checkUnconfirmedStores refuses a store without a node ID that is ahead of every catalog, unless another directory has one of its members
-// at the same address. A catalog was written before the stores, so either that store is another node's or the catalogs were restored.
+// checkUnconfirmedStores gives the refusal of the cold start before any directory is modified.
 func checkUnconfirmedStores(directories []*legacyDirectory) error {
-	var catalogs []*legacyDirectory
+	var states []consensus.NamedState
 	for _, directory := range directories {
-		if directory.catalog != nil && len(directory.record.Members) > 0 {
-			catalogs = append(catalogs, directory)
-		}
+		state := directory.convertState()
+		states = append(states, consensus.NamedState{Name: directory.path, Role: directory.owner.Role, State: &state})
 	}
-	if len(catalogs) == 0 {
-		return nil
-	}
-	for _, store := range directories {
-		if slices.ContainsFunc(catalogs, store.isCoveredBy) || slices.ContainsFunc(directories, store.isConfirmedBy) {
-			continue
-		}
-		return fmt.Errorf("%s: %w, or %s is an old copy: the store is ahead, at ledger %d, and they have no member address in common; "+
-			"move the wrong directory away", store.path, nodestate.ErrOtherNode, catalogs[0].path, store.record.Watermark.Ledger)
+	if err := consensus.CheckMigratedStores(states); err != nil {
+		return fmt.Errorf("%w: %w", nodestate.ErrOtherNode, err)
 	}
 	return nil
-}
-
-// isCoveredBy reports whether d has nothing that a cold start would prefer to other.
-func (d *legacyDirectory) isCoveredBy(other *legacyDirectory) bool {
-	if d.record.Watermark.Ledger > other.record.Watermark.Ledger {
-		return false
-	}
-	return comparePositions(d.convertState().Position, other.convertState().Position) <= 0
-}
-
-func (d *legacyDirectory) isConfirmedBy(other *legacyDirectory) bool {
-	isShared := func(member protocol.Member) bool { return slices.Contains(other.record.Members, member) }
-	return d != other && slices.ContainsFunc(d.record.Members, isShared)
 }
 
 func comparePositions(a, b consensus.Position) int {

@@ -162,17 +162,19 @@ func (p *Prover) proveSegment(ctx context.Context, segments *segmentstore.Store,
 	if ctx.Err() != nil {
 		return false
 	}
+	isSettled = true
 	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
 		var unprovenCause string
 		isCloned, err := segments.IsCloned(checkpoint)
 		if isCloned {
 			unprovenCause, err = segments.CheckMerges(ctx, checkpoint)
 		}
-		if err != nil || unprovenCause != "" {
+		if err != nil {
 			return false
 		}
+		isSettled = isSettled && unprovenCause == "" // A later state file may be false.
 	}
-	return true
+	return isSettled
 }
 
 func (p *Prover) visitStitchedMeta(ctx context.Context, ledgers chain.Range, visit func(meta []byte) error) error {
