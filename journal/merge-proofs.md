@@ -60,9 +60,10 @@ and a false one that the next ledger commits halted the node as `diverged`. `Tes
 | Those without a new mark in the provenance | It changes the bytes of backups, which earlier releases must still restore, and a field of status |
 | Those that the present leader has not had cloned | Chosen. No stored byte changes. After a change of leader, a start is proven from the stores once more |
 
+That choice trusted the wrong copy, and left the files that an earlier release had replayed. [Replay now distrusts every stored merge](bugs/false-merge-outlived-its-clone.md).
+
 ## What is left
 
-- State files that an earlier release had already replayed from such a clone keep the false merge, for at most the 524,288 ledgers until its commit. They are not cloned, so no store proves them. `scan` of the node's `/archive` finds them.
 - `scan` cannot prove levels 2 and 3 exactly. The next ledger commits both, and by the next checkpoint their superseded entries are merged away, so only that ledger's header covers them, and that needs execution.
   `TestFalseOutputThatPassesIsCountedAsInexact` removes each entry of each output in turn: the result is refuted or counted, never exact. The report's last line says "Not proven".
 
