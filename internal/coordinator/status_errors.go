@@ -33,7 +33,7 @@ func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorC
 	if err := l.survey.PredictHalt(l.reported.Ledger); err != nil && len(l.nodeSettings.MetaSources) == 0 {
 		add(protocol.PartyReplay, l.startTime, err.Error())
 	}
-	present = append(present, l.tip.ListProblems(now)...)
+	present = append(present, l.tip.ListProblems()...)
 	if l.network != nil && l.tip.Err == nil {
 		for _, failure := range l.network.Client.ListFailures(now) {
 			add(protocol.PartyTrust, failure.Since, failure.Err.Error())

@@ -92,7 +92,9 @@ func (m *Monitor) ForgetTip() { m.isTipRefuted.Store(true) }
 func (m *Monitor) GetView() View {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.view
+	view := m.view
+	view.readTime = time.Now()
+	return view
 }
 
 func (m *Monitor) poll(parent context.Context, view *View, checksHealth bool) {

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,18 @@ func TestOnlyAHealthyAdvancingEndpointWithdrawsATip(t *testing.T) {
 			t.Errorf("%s: expected isWithdrawn=%t, actual %t", name, test.expected, actual)
 		}
 	}
+}
+
+func TestViewThatTheLeaderHasNotRenewedDoesNotBlameTheNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		monitor := &Monitor{view: View{WasPolled: true, AnswerTime: time.Now()}}
+		view := monitor.GetView()
+		time.Sleep(2 * evidenceLifetime)
+		require.NotEmpty(t, view.DescribeDoubt(time.Now()))
+		require.Empty(t, view.ListProblems())
+		view = monitor.GetView()
+		require.Len(t, view.ListProblems(), 1)
+	})
 }
 
 func TestForeignCheckpointThatTheNetworkHasPassedIsCorrected(t *testing.T) {

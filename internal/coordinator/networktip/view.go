@@ -28,6 +28,8 @@ type View struct {
 	unhealthyTime time.Time
 	// isRateLimited is true while the endpoints make polls wait.
 	isRateLimited bool
+	// readTime is when the leader took this view from its Monitor.
+	readTime time.Time
 }
 
 // GetDownDelay returns how long the network may give no answer before it counts as down.
@@ -59,9 +61,10 @@ func getElapsed(start, end time.Time) time.Duration {
 }
 
 // ListProblems returns the failure or the doubt of the last poll, if there is one.
-func (v *View) ListProblems(now time.Time) []protocol.Problem {
+// It judges as of readTime, since the network is not to blame for a view that a blocked leader has not renewed.
+func (v *View) ListProblems() []protocol.Problem {
 	problem := protocol.Problem{Party: protocol.PartyTrust}
-	switch doubt := v.DescribeDoubt(now); {
+	switch doubt := v.DescribeDoubt(v.readTime); {
 	case v.Err != nil:
 		problem.Time = v.errorTime
 		problem.Message = v.Err.Error()
