@@ -20,6 +20,7 @@ const sharedChainCount = 16
 // simulatedDrawers holds the kinds whose faults need the simulator.
 var simulatedDrawers = map[string]func(*drawer){
 	"members":      (*drawer).drawMemberFaults,
+	"blocked":      (*drawer).drawBlockedProcess,
 	"drain":        (*drawer).drawDrain,
 	"lost-member":  (*drawer).drawLostMember,
 	"rollback":     (*drawer).drawRollback,

@@ -190,6 +190,8 @@ const (
 	ActionSlowDisk         = "slow_disk"
 	ActionSlowLink         = "slow_link"
 	ActionResetConnections = "reset_connections"
+	ActionBlockDisk        = "block_disk"
+	ActionBlockLog         = "block_log"
 )
 
 // Values of ProcessFault.File.
@@ -276,7 +278,7 @@ func (f *ProcessFault) IsKilling() bool {
 
 // AffectsDisk reports whether a process may blame its disk after f. A paused process cannot tell why its write took long.
 func (f *ProcessFault) AffectsDisk() bool {
-	actions := []string{ActionFillDisk, ActionSlowDisk, ActionWipeDisk, ActionRestoreOldDisk, ActionReplaceHost, ActionPause}
+	actions := []string{ActionFillDisk, ActionSlowDisk, ActionWipeDisk, ActionRestoreOldDisk, ActionReplaceHost, ActionPause, ActionBlockDisk}
 	return f.File != "" || f.IsIOError() || slices.Contains(actions, f.Action)
 }
 
@@ -285,7 +287,10 @@ func (f *ProcessFault) IsStateFileFault() bool { return f.File == FileIdentity |
 
 // NeedsSimulator reports whether real processes cannot be given f.
 func (f *ProcessFault) NeedsSimulator() bool {
-	actions := []string{ActionCutPower, ActionDelay, ActionSlowDisk, ActionSlowLink, ActionResetConnections, ActionAddStore, ActionReplaceHost}
+	actions := []string{
+		ActionCutPower, ActionDelay, ActionSlowDisk, ActionSlowLink, ActionResetConnections, ActionAddStore, ActionReplaceHost,
+		ActionBlockDisk, ActionBlockLog,
+	}
 	return slices.Contains(actions, f.Action)
 }
 

@@ -130,7 +130,7 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk,
 		ActionFillDisk, ActionFailWrites, ActionFailReads, ActionFailChunks, ActionFlipBit, ActionDeleteFile,
 		ActionForeignDisk, ActionDrain, ActionCutPower, ActionDelay, ActionSlowDisk, ActionSlowLink, ActionResetConnections,
-		ActionAddStore, ActionReplaceHost)
+		ActionAddStore, ActionReplaceHost, ActionBlockDisk, ActionBlockLog)
 	checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker, RoleFollower, RoleAll, RoleZone)
 	if f.Role == RoleZone {
 		f.validateZoneFault(v, prefix, counts)

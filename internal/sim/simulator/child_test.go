@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -110,6 +111,11 @@ func newScenarioCommand(t *testing.T, cacheDirectory string, variables ...string
 			parameters: scenarioRun{filepath.Base(scenarioPath), filepath.Base(reportPath), filepath.Base(workDirectory)},
 		}.newCommand(ctx)
 		command.Env = append(command.Env, variables...)
+		isLogBlocked := func(fault scenario.ProcessFault) bool { return fault.Action == scenario.ActionBlockLog }
+		// The child reports a file that it cannot read.
+		if description, err := scenario.ReadFile(scenarioPath); err == nil && slices.ContainsFunc(description.ProcessFaults, isLogBlocked) {
+			command.Env = append(command.Env, replayable.DurableMutexVariable)
+		}
 		return command
 	}
 }

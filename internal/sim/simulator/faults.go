@@ -24,6 +24,8 @@ type diskFaults struct {
 	// readError and writeError are a syscall.Errno, or 0.
 	readError, writeError atomic.Int64
 	syncDelay             atomic.Int64 // a time.Duration
+	// released, unless it is nil, is closed when the last scenario.ActionBlockDisk ends.
+	released atomic.Pointer[chan struct{}]
 }
 
 // applyDiskFaults is the fault of a memfs.FS.
@@ -32,6 +34,9 @@ func (i *incarnation) applyDiskFaults(operation, _ string) error {
 		time.Sleep(healthySyncDuration + time.Duration(i.faults.syncDelay.Load()))
 	}
 	i.sockets.WaitWhileFrozen()
+	if released := i.faults.released.Load(); released != nil {
+		<-*released
+	}
 	var errno int64
 	switch operation {
 	case "read":
@@ -79,6 +84,12 @@ func (h *host) StartFault(fault *scenario.ProcessFault) (stop func(), err error)
 		return func() { network.ResetConnections(h.name) }, nil
 	case scenario.ActionSlowDisk:
 		return setUntilStopped(&h.faults.syncDelay, int64(delay)), nil
+	case scenario.ActionBlockDisk:
+		released := make(chan struct{})
+		h.faults.released.Store(&released)
+		return func() { close(released) }, nil
+	case scenario.ActionBlockLog:
+		return blockLog(h.name), nil
 	case scenario.ActionFailReads:
 		return setUntilStopped(&h.faults.readError, int64(readErrors[h.node.seed%uint64(len(readErrors))])), nil
 	case scenario.ActionFailWrites:

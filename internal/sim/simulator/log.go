@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"sync"
 	"time"
 )
 
@@ -16,6 +17,9 @@ import (
 const processLabel = "process"
 
 var processLabelPattern = regexp.MustCompile(`"` + processLabel + `": "([^"]+)"`)
+
+// blockedLogs maps the name of a host to the channel that ends its blockLog.
+var blockedLogs sync.Map
 
 // logHandler adds the process to each record, since all roles share the default logger.
 type logHandler struct {
@@ -45,10 +49,36 @@ func (h logHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
 	return logHandler{h.Handler.WithAttrs(attributes), h.hashed.WithAttrs(attributes)}
 }
 
-func (h logHandler) Handle(ctx context.Context, record slog.Record) error {
+// getProcessName returns the host of the calling goroutine, or "" outside the cluster.
+func getProcessName() string {
 	var header [256]byte
 	if match := processLabelPattern.FindSubmatch(header[:runtime.Stack(header[:], false)]); match != nil {
-		record.Message = string(match[1]) + ": " + record.Message
+		return string(match[1])
+	}
+	return ""
+}
+
+// blockLog makes each goroutine of a host wait at its next use of the log, with the locks that it holds, until stop is called.
+func blockLog(hostName string) (stop func()) {
+	released := make(chan struct{})
+	blockedLogs.Store(hostName, released)
+	return func() {
+		blockedLogs.Delete(hostName)
+		close(released)
+	}
+}
+
+// Enabled blocks at every level, so that the level of the log does not change a run.
+func (h logHandler) Enabled(ctx context.Context, level slog.Level) bool {
+	if released, isBlocked := blockedLogs.Load(getProcessName()); isBlocked {
+		<-released.(chan struct{})
+	}
+	return h.Handler.Enabled(ctx, level)
+}
+
+func (h logHandler) Handle(ctx context.Context, record slog.Record) error {
+	if name := getProcessName(); name != "" {
+		record.Message = name + ": " + record.Message
 	}
 	if h.hashed.Enabled(ctx, record.Level) {
 		_ = h.hashed.Handle(ctx, record) // never fails

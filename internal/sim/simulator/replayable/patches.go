@@ -37,6 +37,11 @@ var patches = []patch{
 	prepend("runtime/coro.go", "\tsetGNoWB(&mp.curg, gnext)", "if bubble != nil { replay.holder.set(gnext) }"),
 	follow("runtime/sema.go", "func internal_sync_nanotime() int64 {", "return 1 // no starvation mode"),
 
+	// DurableMutexVariable.
+	{"runtime/sema.go", "waitReasonSyncMutexLock)", "replayGetWaitReason(waitReasonSyncMutexLock))", 1},
+	{"runtime/sema.go", "waitReasonSyncRWMutexLock)", "replayGetWaitReason(waitReasonSyncRWMutexLock))", 1},
+	{"runtime/sema.go", "waitReasonSyncRWMutexRLock)", "replayGetWaitReason(waitReasonSyncRWMutexRLock))", 1},
+
 	// Random numbers.
 	prepend("runtime/rand.go", "\tglobalRand.state.Init(*seed)", "clear(seed[:])"),
 	follow("runtime/rand.go", "func rand() uint64 {", "return replayRand()"),

@@ -115,6 +115,10 @@ func applyPatches(sourceDirectory string) (map[string]string, error) {
 	return contents, nil
 }
 
+// DurableMutexVariable, in the environment of [NewCommand], lets virtual time advance while a goroutine waits for a sync.Mutex or a
+// sync.RWMutex. A run needs it if it blocks a goroutine that may hold any lock. overlay/runtime.go.txt reads it.
+const DurableMutexVariable = "LEDGERSYNC_DURABLE_MUTEXES=1"
+
 // NewCommand returns the command that runs one test of a binary from [Build]. The test must use only relative paths, which
 // start at directory. Nothing is inherited from the environment.
 func NewCommand(ctx context.Context, binaryPath, testName, directory string, seed uint64) *exec.Cmd {
