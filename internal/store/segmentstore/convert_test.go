@@ -120,6 +120,8 @@ func testConversionNeedsSpaceForOneSegment(t *testing.T, fixture string) {
 	fileSystem, identity := loadStoredNode(t, fixture)
 	s := openTestStore(t, fileSystem, identity)
 	defer s.Close()
+	// The rebuild of the earlier index runs in the background, and competes for the space.
+	testutil.WaitUntil(t, "the index has every segment", func() bool { return s.CountUnindexed() == 0 })
 	freeBytes, err := fileSystem.GetFreeBytes(testDirectory)
 	require.NoError(t, err)
 	usedBytes := 1<<40 - int64(freeBytes)
