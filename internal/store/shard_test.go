@@ -94,6 +94,10 @@ func TestShardsAnswerForAllStoresAndAreNeverNeeded(t *testing.T) {
 		stores[6].host.setPaused(false)
 		time.Sleep(10 * time.Second)
 
+		require.Empty(t, stores[0].reader.CheckDerivedFiles(t.Context()))
+		flipBit(t, stores[3].options.FS, stores[3].listFiles("index-shard")[0], 100)
+		require.Len(t, stores[0].reader.CheckDerivedFiles(t.Context()), 1, "damage in a shard")
+
 		for removedCount, expected := range []chain.Sequence{last, 0} { // A removal moves every slice, and a second ends the shards.
 			c.commit(func(record *protocol.Record) {
 				record.Stores = slices.Clone(record.Stores)

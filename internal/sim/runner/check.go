@@ -9,11 +9,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/command/verify"
 	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
@@ -51,7 +54,7 @@ func (r *run) checkData(ctx context.Context, status *protocol.Status, history []
 	if !r.SkipDataCheck && len(endpoints) == r.Scenario.Cluster.Stores && status.Watermark > 0 {
 		if err := r.initializeUnwritableStores(ctx); err != nil {
 			r.report.addViolation(checker.ViolationGap, "%v", err)
-		} else if err := verifyNode(ctx, endpoints[0]); err != nil {
+		} else if err := verifyNode(ctx, endpoints[0], r.Scenario.ProcessFaults); err != nil {
 			r.report.addViolation(checker.ViolationGap, "verify: %v", err)
 		}
 	}
@@ -74,16 +77,29 @@ func (e *environment) getCloseTimes() checker.CloseTimes {
 }
 
 // verifyNode checks every replica, which the queries of the final check do not.
-func verifyNode(ctx context.Context, nodeURL string) error {
+// Only a search or verify finds damage in an index shard, so that is expected if one of faults has caused some.
+func verifyNode(ctx context.Context, nodeURL string, faults []scenario.ProcessFault) error {
 	client, err := nodeclient.New(nodeURL, "")
 	if err != nil {
 		return err
 	}
 	report, err := verify.Run(ctx, client, verify.Options{})
-	if err == nil && !report.IsIntact() {
-		err = fmt.Errorf("damaged ranges %+v, problems %+v", report.DamagedRanges, report.Problems)
+	if err != nil {
+		return err
 	}
-	return err
+	if slices.ContainsFunc(faults, func(fault scenario.ProcessFault) bool { return fault.File == scenario.FileShard }) {
+		report.Problems = slices.DeleteFunc(report.Problems, isOnlyShardDamage)
+	}
+	if !report.IsIntact() {
+		return fmt.Errorf("damaged ranges %+v, problems %+v", report.DamagedRanges, report.Problems)
+	}
+	return nil
+}
+
+// isOnlyShardDamage reports whether each error that a store has joined in problem names a file of its shard.
+func isOnlyShardDamage(problem protocol.Problem) bool {
+	isOtherError := func(line string) bool { return !strings.Contains(line, "/index-shard/") }
+	return problem.Party == protocol.PartyLocalDisk && !slices.ContainsFunc(strings.Split(problem.Message, "\n"), isOtherError)
 }
 
 // saveHistory writes one operation per line, and then the last status.

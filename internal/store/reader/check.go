@@ -54,7 +54,11 @@ func (e execution) checkSegments(request *checkSegmentsRequest) (*checkSegmentsR
 
 func (e execution) checkDerivedFiles(*protocol.Empty) (*checkDerivedReply, error) {
 	var reply checkDerivedReply
-	if err := errors.Join(e.segments.ScrubIndex(e.ctx, io.Discard), e.reader.options.CheckCache(e.ctx, io.Discard)); err != nil {
+	err := errors.Join(e.segments.ScrubIndex(e.ctx, io.Discard), e.reader.options.CheckCache(e.ctx, io.Discard))
+	if shard := e.reader.shard.Load(); shard != nil {
+		err = errors.Join(err, shard.Scrub(e.ctx, io.Discard))
+	}
+	if err != nil {
 		reply.Damage = err.Error()
 	}
 	return &reply, e.ctx.Err()
@@ -81,7 +85,7 @@ func (r *Reader) collectChecks(ctx context.Context, request *checkSegmentsReques
 	return result
 }
 
-// CheckDerivedFiles rereads the index files and the bucket cache of every
+// CheckDerivedFiles rereads the index, the shard and the bucket cache of every
 // store. It returns the damage, which the stores repair, and the stores that
 // could not be checked.
 func (r *Reader) CheckDerivedFiles(ctx context.Context) []protocol.Problem {
