@@ -117,3 +117,21 @@ func TestStatusShowsTheUnindexedSegmentsOfAStore(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeIsSyncedAgainOnlyOnceItsOnlyStoreCanSearch(t *testing.T) {
+	runSubtestInBubble(t, "one store", func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		n.finishSync(0, stores)
+		_ = stores[0].stop()
+		stores[0].unindexedCount = 3
+		time.Sleep(quietDuration)
+		stores[0].start()
+		n.waitForStatus("the store is back", func(status *protocol.Status) bool { return status.Stores[0].UnindexedSegments == 3 })
+		time.Sleep(quietDuration)
+		status, err := n.getStatus(quietDuration)
+		require.NoError(t, err)
+		require.NotEqual(t, protocol.StateSynced, status.State)
+		stores[0].update(func() { stores[0].unindexedCount = 0 })
+		n.waitForStatus("it is synced", func(status *protocol.Status) bool { return status.State == protocol.StateSynced })
+	})
+}

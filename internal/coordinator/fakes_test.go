@@ -178,6 +178,7 @@ func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreRe
 			}
 			report.StoredBytes, report.FreeBytes = s.storedBytes, s.freeBytes
 			report.UnindexedCount = s.unindexedCount
+			report.IsIndexCatchingUp = s.unindexedCount > 0
 			report.Disk.HasInitializationFailure = s.hasInitializationFailure
 		})
 		err = send(&report)

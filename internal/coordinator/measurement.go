@@ -28,6 +28,7 @@ func (l *leader) updateCondition(now time.Time) {
 	input.AwaitsSource = l.awaitsCloneSources(now)
 	input.HasBlocks = workers.Scheduler.HasBlocks()
 	input.Blocks = append(l.prefix.ListBlocks(), input.Blocks...)
+	input.MayLackIndex = l.stores.MayLackIndex(l.record.Settings.Replicas)
 	input.IsUnproven = l.prefix.IsUnproven(l.reported.Ledger)
 	search := l.identityFailure
 	if search.Block != nil {

@@ -153,6 +153,7 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 	}
 	if segments := s.segments.GetStore(); segments != nil {
 		report.UnindexedCount = segments.CountUnindexed()
+		report.IsIndexCatchingUp = segments.IsIndexCatchingUp()
 		s.addDiskCondition(report, segments)
 	} else {
 		s.addUnopenedDiskCondition(report)

@@ -38,6 +38,8 @@ type Input struct {
 	IsTipKnown, IsRepairing, IsScheduling bool
 	// IsUnproven is true while the reported ledgers are not known to have the configured content digest.
 	IsUnproven bool
+	// MayLackIndex is true while searches may fail only because stores have just started. The node does not become synced then.
+	MayLackIndex bool
 	// HasOnlyBackups is true if no mirror will ever publish a missing file.
 	HasOnlyBackups bool
 	HasNetwork     bool
@@ -136,7 +138,7 @@ func (c *Tracker) deriveState(now time.Time, input *Input) protocol.NodeState {
 		return protocol.StateRepairing
 	case c.isHalted(now, input.Reported):
 		return protocol.StateHalted
-	case input.isAtTarget(), c.State == protocol.StateSynced && input.isNearTip():
+	case input.isAtTarget() && !input.MayLackIndex, c.State == protocol.StateSynced && input.isNearTip():
 		return protocol.StateSynced
 	case !input.IsScheduling:
 		return protocol.StateStarting

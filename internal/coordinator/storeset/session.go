@@ -161,6 +161,7 @@ func (s *Session) ApplyReport(now time.Time, report *protocol.StoreReport) {
 	store.CacheBytes = report.CacheBytes
 	store.disk = report.Disk
 	store.unindexedCount = report.UnindexedCount
+	store.isIndexCatchingUp = report.IsIndexCatchingUp
 	store.HasSlowDisk = report.Disk.IsSlow
 	store.HasFailingDisk = report.Disk.IsFailing()
 	set.prefix.Table.SetUsage(store.Store, store.Draining, report.Disk.RefusesUploads())

@@ -54,8 +54,9 @@ type member struct {
 	build       string
 	// disk is that of the store's last report.
 	disk protocol.DiskHealth
-	// unindexedCount is that of the same report.
-	unindexedCount int
+	// unindexedCount and isIndexCatchingUp are those of the same report.
+	unindexedCount    int
+	isIndexCatchingUp bool
 	// hasInventory is true once the table has had the store's segments.
 	hasInventory bool
 	// isDispensable is true while the store is draining and no longer needed.

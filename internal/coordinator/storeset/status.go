@@ -39,6 +39,17 @@ func (s *Set) ListStatus() (list []protocol.StoreStatus) {
 	return list
 }
 
+// MayLackIndex reports whether so many connected stores are still indexing after their start that they may have all copies of a segment.
+func (s *Set) MayLackIndex(replicaCount int) bool {
+	count := 0
+	for name, store := range s.members {
+		if store.isIndexCatchingUp && s.getSession(name) != nil {
+			count++
+		}
+	}
+	return count >= max(replicaCount, 1)
+}
+
 // listWaiting returns, by name, the sessions of the stores that the record does not list.
 func (s *Set) listWaiting() (waiting []*Session) {
 	for _, name := range slices.Sorted(maps.Keys(s.sessions)) {

@@ -40,6 +40,17 @@ func (x *Index) CountPendingSegments() int {
 	return count
 }
 
+// MaxAwaitedSegments bounds the segments without a run that are worth waiting for. It exceeds those that a restart loses from memory.
+const MaxAwaitedSegments = 256
+
+// IsCatchingUp reports whether some segments have no run, and at most MaxAwaitedSegments.
+func (x *Index) IsCatchingUp() bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	count := len(x.coverage.parts[PartUnindexed].sorted)
+	return count > 0 && count <= MaxAwaitedSegments
+}
+
 // startReload loads runs in the background until no segment needs one.
 func (x *Index) startReload(isDelayed bool) {
 	if x.isReloading || len(x.listSegments(needsRun)) == 0 {

@@ -54,7 +54,8 @@ func (c *storeCoverage) explainDelay(sequence chain.Sequence) error {
 	if c[index.PartUnstitched].findRunEnd(sequence) != 0 {
 		return errUnmarked
 	}
-	if unindexed := c[index.PartUnindexed]; unindexed.findRunEnd(sequence) != 0 && unindexed.countRanges() <= maxAwaitedSegments {
+	unindexed := c[index.PartUnindexed]
+	if unindexed.findRunEnd(sequence) != 0 && unindexed.countRanges() <= index.MaxAwaitedSegments {
 		return errUnindexed
 	}
 	return nil

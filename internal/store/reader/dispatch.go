@@ -32,9 +32,6 @@ const (
 // between the replies of two stores is missed by one attempt.
 var retryDelays = []time.Duration{10 * time.Millisecond, 100 * time.Millisecond}
 
-// maxAwaitedSegments bounds the unindexed segments of a store for which a search waits. It exceeds those that a restart loses from memory.
-const maxAwaitedSegments = 256
-
 // A read waits up to markTimeout while its error matches errDelayed.
 var (
 	errDelayed   = errors.New("a store holds a segment with it")

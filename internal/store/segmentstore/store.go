@@ -200,6 +200,9 @@ func (s *Store) PreloadIndex(ctx context.Context, limitBytes int64) { s.index.Pr
 // CountUnindexed returns the number of segments whose index run is still to be built.
 func (s *Store) CountUnindexed() int { return s.index.CountPendingSegments() }
 
+// IsIndexCatchingUp is index.Index.IsCatchingUp.
+func (s *Store) IsIndexCatchingUp() bool { return s.index.IsCatchingUp() }
+
 // AcquireIndex returns a snapshot of the index, which the caller releases.
 func (s *Store) AcquireIndex() *index.Snapshot { return s.index.Acquire() }
 

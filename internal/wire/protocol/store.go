@@ -42,6 +42,8 @@ type StoreReport struct {
 	Disk                      DiskHealth `json:",omitzero"`
 	// UnindexedCount is the number of segments whose index is still to be built or rebuilt.
 	UnindexedCount int `json:",omitempty"`
+	// IsIndexCatchingUp is true while the store cannot search a few of its segments, as after a restart.
+	IsIndexCatchingUp bool `json:",omitempty"`
 	// Peers is in the first message, and sent again when it changes.
 	Peers    *PeerReport
 	Mirrors  []MirrorStats // of read-through fetches; sent when changed
