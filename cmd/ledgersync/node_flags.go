@@ -17,6 +17,8 @@ import (
 type nodeFlags struct {
 	url, tokenFile, configPath string
 	command                    *cobra.Command
+	// fileToken is the token that was read from a file, which may be a pipe.
+	fileToken string
 }
 
 func (f *nodeFlags) register(command *cobra.Command) {
@@ -50,6 +52,14 @@ func (f *nodeFlags) readConfiguration() (settings nodeConfiguration, err error) 
 	return settings, err
 }
 
+// readToken reads path only once.
+func (f *nodeFlags) readToken(path string) (token string, err error) {
+	if f.fileToken == "" {
+		f.fileToken, err = config.ReadToken("--token-file", path)
+	}
+	return f.fileToken, err
+}
+
 func (f *nodeFlags) newClient() (*nodeclient.Client, error) {
 	settings, err := f.readConfiguration()
 	if err != nil {
@@ -64,7 +74,7 @@ func (f *nodeFlags) newClient() (*nodeclient.Client, error) {
 		return nil, newUsageError("--node is required; set it to the URL of the node's query endpoint, or give --config")
 	}
 	if f.tokenFile != "" || token == "" && settings.TokenFile != "" {
-		if token, err = config.ReadToken("--token-file", cmp.Or(f.tokenFile, settings.TokenFile)); err != nil {
+		if token, err = f.readToken(cmp.Or(f.tokenFile, settings.TokenFile)); err != nil {
 			return nil, newUsageError("%w", err)
 		}
 	}

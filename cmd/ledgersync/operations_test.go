@@ -94,7 +94,6 @@ type auditReport struct {
 // parseAuditReport checks that the segments of a report lead from genesis to its watermark, through the trusted hashes of source.
 func parseAuditReport(t *testing.T, source *generatortest.Chain, text string) (report auditReport) {
 	t.Helper()
-	text, _, _ = strings.Cut(text, "\nwarning: ") // Standard error follows the report.
 	require.NoError(t, json.Unmarshal([]byte(text), &report))
 	if strings.Contains(text, ": null") || !strings.Contains(text, `"lost_leases": [`) {
 		t.Errorf("expected every list and no null, actual:\n%s", text)
@@ -134,6 +133,8 @@ func TestWorkersExitInAHaltThatOneGoodFileEnds(t *testing.T) {
 	requireSurplusWorkersExit(t, cluster, startExitingWorkers(cluster, 4))
 	startCommand(t, "audit", "--node", cluster.url, "--no-verify").requireExit(t, exitNoGoodCopy, "halted at ledger 639")
 	output, _, _ := strings.Cut(startCommand(t, "audit", "--node", cluster.url).requireExit(t, exitNoGoodCopy, "halted at ledger 639"), "ledgersync audit:")
+	output, _, hasWarning := strings.Cut(output, "\nwarning: ") // Standard error follows the report.
+	require.True(t, hasWarning, "the audit of a halted node warns")
 	report := parseAuditReport(t, source, output)
 	if report.State != protocol.StateHalted || report.Watermark != 639 || report.Halt.File.Path != path || report.Mirrors[0].RejectedFiles[0].Path != path {
 		t.Errorf("expected a halt at ledger 639 for the rejected file %s, actual %+v", path, report.Audit)

@@ -68,6 +68,7 @@ type fakeStore struct {
 
 	isDiskFull, hasWriteFailure, isInventoryStuck bool
 	hasInitializationFailure                      bool
+	segmentBytes                                  int64
 	storedBytes, freeBytes                        uint64
 }
 
@@ -131,7 +132,7 @@ func (s *fakeStore) start() {
 
 func (s *fakeStore) openReplica(keepsContents bool) *replication.Replica {
 	return replication.Open(replication.Options{
-		FS: s.files, Directory: testDirectory, NodeID: s.nodeID, Name: s.hello.Name, IsCoordinator: keepsContents,
+		FS: s.files, Directory: testDirectory, NodeID: s.nodeID, Name: s.hello.Name, Zone: s.hello.Zone, IsCoordinator: keepsContents,
 	})
 }
 
@@ -261,7 +262,7 @@ func (s *fakeStore) applySegmentChecks(command *protocol.StoreCommand) {
 func (s *fakeStore) addReceipts(receipts ...*chain.Receipt) {
 	for _, receipt := range receipts {
 		s.receipts[receipt.Range] = receipt
-		s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Receipt: receipt})
+		s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Receipt: receipt, SizeBytes: s.segmentBytes})
 	}
 }
 

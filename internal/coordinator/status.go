@@ -227,7 +227,7 @@ func (l *leader) addSurvivalStatus(now time.Time, status *protocol.Status) {
 	l.replicas.SetVoters(now, status.Voters)
 	node := survival.Node{
 		Members: l.stores.ListMembers(), Voters: status.Voters, Replicas: status.Replicas, ConfinedCounts: counts.ConfinedCounts,
-		HasJustChanged: now.Sub(l.replicas.ChangeTime) < timers.FailoverDelay,
+		Holdings: l.prefix.Table.ListHoldings(), HasJustChanged: now.Sub(l.replicas.ChangeTime) < timers.FailoverDelay,
 	}
 	for _, coordinator := range status.Coordinators {
 		node.Members = append(node.Members, survival.Member{
@@ -235,6 +235,7 @@ func (l *leader) addSurvivalStatus(now time.Time, status *protocol.Status) {
 			CanVote: coordinator.Connected && !l.replicas.HasFailure(coordinator.Name),
 		})
 	}
+	node.RecallZones(l.replicas.Zones)
 	status.Zones = node.ListZones()
 	status.RestartRisks = node.ListRestartRisks()
 }

@@ -9,6 +9,7 @@ import (
 
 	"ledgersync/internal/coordinator/condition"
 	"ledgersync/internal/coordinator/problemlog"
+	"ledgersync/internal/coordinator/survival"
 	"ledgersync/internal/replication"
 	"ledgersync/internal/wire/protocol"
 )
@@ -47,9 +48,17 @@ func (l *leader) RestoreSummary(summary replication.Summary) {
 	l.condition.CaughtUpLedger = summary.CaughtUpLedger
 	l.condition.CaughtUpTime = summary.CaughtUpTime
 	l.problems.RestoreEntries(summary.Problems, l.prefix.IsAvailable)
-	names := maps.Clone(l.replicas.CoordinatorNames)
-	maps.Copy(l.replicas.CoordinatorNames, summary.CoordinatorNames)
-	maps.Copy(l.replicas.CoordinatorNames, names)
+	addMissing(l.replicas.CoordinatorNames, summary.CoordinatorNames)
+	addMissing(l.replicas.Zones, summary.Zones)
+}
+
+// addMissing adds the entries of earlier whose keys current lacks.
+func addMissing(current, earlier map[string]string) {
+	for key, value := range earlier {
+		if _, isPresent := current[key]; !isPresent {
+			current[key] = value
+		}
+	}
 }
 
 // sumCounters adds the counters of this leadership to those of the earlier ones. It omits the mirrors.
@@ -95,11 +104,12 @@ func (l *leader) saveSummary() {
 	if l.workers.IsScheduling { // The running workers have had time to reconnect.
 		l.sourceUse.PruneAbsentWorkers(l.workers.IsConnected)
 	}
+	l.replicas.RecordZone(survival.Member{Name: l.options.Name, Zone: l.options.Zone})
 	summary := replication.Summary{
 		Counters: l.sumCounters(), LastHalt: replication.Halt(l.condition.LastHalt),
 		CaughtUpLedger: l.condition.CaughtUpLedger, CaughtUpTime: l.condition.CaughtUpTime,
 		CommittedFraction: l.getCommittedFraction(l.getTarget()), Problems: l.problems.CopyEntries(),
-		CoordinatorNames: maps.Clone(l.replicas.CoordinatorNames),
+		CoordinatorNames: maps.Clone(l.replicas.CoordinatorNames), Zones: maps.Clone(l.replicas.Zones),
 	}
 	summary.Counters.Mirrors, summary.Counters.LastStats = l.sourceUse.CopyStats()
 	if !reflect.DeepEqual(summary, l.summary.saved) {

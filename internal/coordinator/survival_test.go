@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +19,12 @@ func setDiskUsage(stores []*fakeStore, storedBytes, freeBytes uint64) {
 
 func TestDrainThatDoesNotFitIsRefused(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		n, stores := newReplicatedNode(t)
+		n, stores := newTestNode(t, 3)
+		for _, store := range stores {
+			store.update(func() { store.segmentBytes = 45 << 20 })
+		}
+		upload(listReceipts(0, 0), stores[1], stores[2])
+		n.waitForWatermark(63)
 		// The reserve for new ledgers is 5 MiB.
 		setDiskUsage(stores, 70<<20, 30<<20)
 		requireErrorText(t, n.drainStore("store-c"), "the other stores lack 20 MiB")
@@ -72,5 +78,33 @@ func TestRaiseOfReplicasIsRefusedIfADrainCommitsFirst(t *testing.T) {
 		err := n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 3}})
 		require.NoError(t, <-drainResult)
 		requireErrorText(t, err, "replicas=3")
+	})
+}
+
+func TestNextLeaderKnowsTheZonesOfAbsentAndUnwritableStores(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 4)
+		stopStores(stores...)
+		for index, store := range stores {
+			store.hello.Zone = string(rune('a' + index))
+		}
+		startStores(stores...)
+		upload(listReceipts(0, 0), stores...)
+		n.waitForWatermark(63)
+		time.Sleep(summaryInterval + time.Second)
+		n.stopStoresInTurn(stores[3])
+		n.restart()
+		requireRisk := func(isExpected bool) {
+			time.Sleep(lateDuration)
+			zones := n.requireWatermark(63).Zones
+			require.Len(t, zones, len(stores), "the zone of the absent store is known")
+			require.Equal(t, isExpected, slices.Contains(zones[0].Risks, "the other zones have 1 writable stores for 2 replicas"))
+		}
+		requireRisk(false)
+		for _, fault := range []*bool{&stores[2].isDiskFull, &stores[2].hasWriteFailure} {
+			stores[2].update(func() { *fault = true })
+			requireRisk(true)
+			stores[2].update(func() { *fault = false })
+		}
 	})
 }

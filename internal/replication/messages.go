@@ -112,6 +112,8 @@ type Summary struct {
 	Problems []Problem
 	// CoordinatorNames holds the last name of each coordinator, by address.
 	CoordinatorNames map[string]string
+	// Zones holds the last zone of each member that has had one, by its role and name, as in "store s1".
+	Zones map[string]string `cbor:",omitempty"`
 }
 
 // Counters is the audit counters of all leaderships.

@@ -14,7 +14,7 @@ The change of the settings counted the active stores before its commit, and not 
 
 ## Fix
 
-The change counts the active stores of the record that it changes, as a drain does. `sync` counts those that are not drained, and raises the replicas only when a second store joins the first.
+The change counts the active stores of the record that it changes, as a drain does. `sync` counts those that are not drained, and raises the replicas only when a second store joins the first. That first took a node that had lost its layout and two directories for one of a single store, as a tester found (`commands/one_store_directory_lowers_replicas.py`).
 
 ## Test
 

@@ -25,11 +25,13 @@ Package `survival` judges the loss of each zone, and of each voter without a zon
 | That the raft leader has no change to make | A zone that has been started and has not connected yet causes none |
 | **That no risk to queries is left which these members could avoid** | Chosen. An absent member counts, since a zone that is about to return looks like one that is gone |
 
+A tester of the fix then found that the wait never ended in two zones once a coordinator was stopped: an absent member had no zone, so it counted as a third one. The leaders' summary now keeps each member's last zone.
+
 The readiness probe of a store does not use it yet.
 
 ## Test
 
-`TestRestartRisksAreThoseThatTheMembersCanAvoid`, `TestVoterThatCannotWriteSurvivesNothing`, `TestStatusHasARestartRiskUntilTheVotersAreComplete`, `TestStatusWaitOutlastsAnOutageAndNeedsEveryReplica`, `record/zone_restart_after_status_wait_loses_quorum.py` and `consensus/zone_status_ignores_read_only_store.py`. `TestStatusNamesEachRiskOfAZoneLoss` moved with the function, and has one more risk.
+`TestRestartRisksAreThoseThatTheMembersCanAvoid`, `TestVoterThatCannotWriteSurvivesNothing`, `TestStatusHasARestartRiskUntilTheVotersAreComplete`, `TestNextLeaderKnowsTheZonesOfAbsentAndUnwritableStores`, `consensus/removed_coordinator_hangs_status_wait.py`, `TestStatusWaitOutlastsAnOutageAndNeedsEveryReplica`, `record/zone_restart_after_status_wait_loses_quorum.py` and `consensus/zone_status_ignores_read_only_store.py`. `TestStatusNamesEachRiskOfAZoneLoss` moved with the function, and has one more risk.
 
 ## Cost
 

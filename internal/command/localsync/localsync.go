@@ -168,7 +168,7 @@ func getKeptReplicas(storeCount int, previous cluster.Layout, record *protocol.R
 	case keptCount == 0 && mayExceedDefault:
 		return 0, fmt.Errorf("neither the layout file nor a record has the replicas of the %d stores; give --replicas", previous.Stores)
 	case previous.Stores == 1 && storeCount > 1: // One replica was no choice.
-		return defaultCount, nil
+		return max(keptCount, defaultCount), nil
 	}
 	return keptCount, nil
 }

@@ -15,6 +15,7 @@ func TestRunWithoutTheFlagKeepsTheReplicas(t *testing.T) {
 		recordedCount, storeCount, expected int
 	}{
 		"lost layout":          {cluster.Layout{Stores: 3}, 3, 3, 3},
+		"lost directories too": {cluster.Layout{Stores: 1}, 3, 3, 3},
 		"uncommitted raise":    {cluster.Layout{Stores: 3, Replicas: 3}, 2, 3, 3},
 		"uncommitted lowering": {cluster.Layout{Stores: 3, Replicas: 1}, 2, 3, 2},
 		"a second store":       {cluster.Layout{Stores: 1, Replicas: 1}, 1, 2, 2},

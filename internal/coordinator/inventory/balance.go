@@ -39,7 +39,7 @@ func (t *Table) SetSize(ledgers chain.Range, sizeBytes int64) {
 	if segment.group != nil {
 		segment.group.load += sizeBytes - segment.load
 	}
-	segment.load = sizeBytes
+	t.changeHolding(segment, func() { segment.load = sizeBytes })
 }
 
 // SetSyncing sets whether workers are uploading history. Moves then leave them most of the stores' bandwidth.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cespare/xxhash/v2"
 
 	"ledgersync/internal/coordinator/placement"
 	"ledgersync/internal/stellar/chain"
@@ -45,6 +46,8 @@ type Store struct {
 	// HasSlowDisk is that of protocol.StoreInfo. The caller sets it.
 	HasSlowDisk bool
 
+	// key is a hash of the name. The XOR of such keys identifies a set of stores.
+	key uint64
 	// indexes holds the aligned ranges in which the store has a segment.
 	indexes roaring.Bitmap
 	// copies holds the zero time for a copy in flight, and for a failed one when its slot is free again.
@@ -112,6 +115,8 @@ type Table struct {
 	fullCount int
 	load      int64
 	isSyncing bool
+	// holdings holds the load of each set of holders, by the XOR of their keys.
+	holdings map[uint64]*holding
 	// expectsLedgers is that of SetExpectsLedgers.
 	expectsLedgers bool
 	// waitingBytes holds, by aligned range, the bytes of the missing copies that fit on no store.
@@ -149,6 +154,7 @@ func NewTable(size chain.SegmentSize, replicas int) *Table {
 		size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New(), uploading: roaring.New(),
 		underReplicated: roaring.New(), uncounted: roaring.New(), completed: roaring.New(), drainsToVerify: roaring.New(),
 		counts: placementCounts{confined: map[string]*roaring.Bitmap{}}, waitingBytes: map[int]int64{},
+		holdings: map[uint64]*holding{},
 	}
 }
 
@@ -180,6 +186,7 @@ func (t *Table) SetUploading(uploads []chain.Range) {
 // AddStore adds a member in the Unknown condition.
 func (t *Table) AddStore(member protocol.Member) *Store {
 	store := &Store{Member: member, copies: map[chain.Range]time.Time{}, verifications: map[chain.Range]time.Time{}}
+	store.key = xxhash.Sum64String(member.Name)
 	t.stores = append(t.stores, store)
 	t.hasStoreListChanged = true
 	return store
@@ -308,7 +315,7 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	}
 	delete(store.copies, ledgers)
 	if !slices.Contains(segment.holders, store) {
-		segment.holders = append(segment.holders, store)
+		t.changeHolding(segment, func() { segment.holders = append(segment.holders, store) })
 		segment.failures = nil
 		store.SegmentCount++
 		store.indexes.AddInt(index)
@@ -336,7 +343,7 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 	if holder < 0 {
 		return
 	}
-	segment.holders = slices.Delete(segment.holders, holder, holder+1)
+	t.changeHolding(segment, func() { segment.holders = slices.Delete(segment.holders, holder, holder+1) })
 	segment.verifiers = slices.DeleteFunc(segment.verifiers, func(verifier *Store) bool { return verifier == store })
 	delete(store.verifications, ledgers)
 	store.SegmentCount--

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/session"
+	"ledgersync/internal/coordinator/survival"
 	"ledgersync/internal/replication"
 )
 
@@ -30,10 +31,18 @@ func (s *Set) Connect(now time.Time, current *Session, report *replication.Repor
 	current.peer = s.Source.NewPeer(report, hello.IsCoordinator)
 	current.getSessions()[hello.Name] = current
 	s.ChangeTime = now
+	s.RecordZone(survival.Member{IsStore: !hello.IsCoordinator, Name: hello.Name, Zone: hello.Zone})
 	if hello.IsCoordinator {
 		s.CoordinatorNames[hello.Address] = hello.Name
 	}
 	s.selectReceivers()
+}
+
+// RecordZone keeps the zone of member for the time of its absence.
+func (s *Set) RecordZone(member survival.Member) {
+	if member.Zone != s.Zones[member.GetLabel()] {
+		s.Zones[member.GetLabel()] = member.Zone
+	}
 }
 
 // getSessions returns the sessions of the same role.

@@ -22,8 +22,8 @@ type Set struct {
 	Source *replication.Source
 	// stores and coordinators hold the sessions by name.
 	stores, coordinators map[string]*Session
-	// CoordinatorNames is replication.Summary.CoordinatorNames.
-	CoordinatorNames map[string]string
+	// CoordinatorNames and Zones are those of replication.Summary.
+	CoordinatorNames, Zones map[string]string
 	// failures holds the errors of the coordinators' disks by name. A store reports its own.
 	failures map[string]protocol.Problem
 	// WakeOwn is notified when the leader's own replica has something to write.
@@ -37,7 +37,8 @@ type Set struct {
 func New(source *replication.Source) *Set {
 	return &Set{
 		Source: source, stores: map[string]*Session{}, coordinators: map[string]*Session{},
-		CoordinatorNames: map[string]string{}, failures: map[string]protocol.Problem{}, WakeOwn: wait.NewSignal(),
+		CoordinatorNames: map[string]string{}, Zones: map[string]string{},
+		failures: map[string]protocol.Problem{}, WakeOwn: wait.NewSignal(),
 	}
 }
 

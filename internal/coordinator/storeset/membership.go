@@ -84,7 +84,8 @@ func (s *Set) PlanDrain(name string, replicaCount int, discardsLastCopies bool) 
 			return nil, refuseChange("draining store %s would stop the watermark: without it, %v", name, err)
 		}
 		isLeaving := func(other survival.Member) bool { return other.Name == name || other.IsDraining }
-		if missingBytes := survival.ComputeMissingBytes(s.ListMembers(), isLeaving); missingBytes > 0 {
+		node := survival.Node{Members: s.ListMembers(), Replicas: replicaCount, Holdings: s.prefix.Table.ListHoldings()}
+		if missingBytes := node.ComputeMissingBytes(isLeaving); missingBytes > 0 {
 			return nil, refuseChange("the other stores lack %s for the segments of store %s; add a store first, or enlarge their disks",
 				humanize.IBytes(uint64(missingBytes)), name)
 		}

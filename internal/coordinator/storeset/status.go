@@ -119,7 +119,7 @@ func (s *Set) ListMembers() (members []survival.Member) {
 		members = append(members, survival.Member{
 			IsStore: true, Name: name, Zone: store.Zone, IsConnected: isConnected,
 			CanVote: isConnected && !store.HasFailingDisk, IsWritable: s.isWritable(store), IsDraining: store.Draining,
-			StoredBytes: int64(store.StoredBytes), AvailableBytes: s.prefix.Table.GetAvailableBytes(store.Store),
+			AvailableBytes: s.prefix.Table.GetAvailableBytes(store.Store),
 		})
 	}
 	return members

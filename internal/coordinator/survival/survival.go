@@ -2,12 +2,14 @@
 package survival
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/dustin/go-humanize"
 
+	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -18,7 +20,7 @@ const minDomainCount = 3
 type Member struct {
 	IsStore bool
 	Name    string
-	// Zone is empty without --zone, or if this leader has not heard the member.
+	// Zone is empty without --zone, or if no leader has heard the member.
 	Zone        string
 	IsConnected bool
 	// CanVote is true if the member is connected and can write its record.
@@ -27,11 +29,11 @@ type Member struct {
 	// The other fields are for a store. IsWritable is true if it accepts new segments.
 	IsWritable, IsDraining bool
 	// AvailableBytes is the space that copies of old segments may take.
-	StoredBytes, AvailableBytes int64
+	AvailableBytes int64
 }
 
-// getLabel returns the form that protocol.Status.Voters has.
-func (m Member) getLabel() string {
+// GetLabel returns the form that protocol.Status.Voters has.
+func (m Member) GetLabel() string {
 	if m.IsStore {
 		return "store " + m.Name
 	}
@@ -41,7 +43,7 @@ func (m Member) getLabel() string {
 // getDomain names what fails together with the member.
 func (m Member) getDomain() string {
 	if m.Zone == "" {
-		return m.getLabel()
+		return m.GetLabel()
 	}
 	return "zone " + m.Zone
 }
@@ -54,9 +56,19 @@ type Node struct {
 	Replicas int
 	// ConfinedCounts is that of inventory.Placement.
 	ConfinedCounts map[string]int
+	Holdings       []inventory.Holding
 	// HasJustChanged is true if the members or the voters have. A listed voter may then be a
 	// process that has been restarted, and a change of the voters needs the previous ones too.
 	HasJustChanged bool
+}
+
+// RecallZones gives the absent members their last zones, which zones holds by label.
+func (n *Node) RecallZones(zones map[string]string) {
+	for index, member := range n.Members {
+		if !member.IsConnected {
+			n.Members[index].Zone = cmp.Or(member.Zone, zones[member.GetLabel()])
+		}
+	}
 }
 
 const changeRisk = "the members or the voters have just changed, and the votes may still move"
@@ -90,7 +102,7 @@ func (n *Node) listRisks(lost Member) (risks []risk) {
 	}
 	if writableCount := countOthers(func(member Member) bool { return member.IsWritable }); writableCount < n.Replicas {
 		add(false, "the other zones have %d writable stores for %d replicas", writableCount, n.Replicas)
-	} else if missingBytes := ComputeMissingBytes(n.Members, isLost); missingBytes > 0 {
+	} else if missingBytes := n.ComputeMissingBytes(isLost); missingBytes > 0 {
 		add(false, "the other zones lack %s to restore its copies", humanize.IBytes(uint64(missingBytes)))
 	}
 	if n.HasJustChanged {
@@ -103,7 +115,7 @@ func isConnectedCoordinator(member Member) bool {
 	return !member.IsStore && member.IsConnected
 }
 
-func (n *Node) isVoter(member Member) bool { return slices.Contains(n.Voters, member.getLabel()) }
+func (n *Node) isVoter(member Member) bool { return slices.Contains(n.Voters, member.GetLabel()) }
 
 func (n *Node) count(isCounted func(Member) bool) (count int) {
 	for _, member := range n.Members {
@@ -181,15 +193,37 @@ func (n *Node) ListRestartRisks() []string {
 	return messages
 }
 
-// ComputeMissingBytes returns how much space the other stores lack for the segments of those for which isLeaving is true, or 0.
-func ComputeMissingBytes(members []Member, isLeaving func(Member) bool) (missingBytes int64) {
-	for _, member := range members {
-		switch {
-		case isLeaving(member):
-			missingBytes += member.StoredBytes
-		case member.IsWritable:
-			missingBytes -= member.AvailableBytes
+// ComputeMissingBytes returns how much space the other stores lack to restore the replicas without those for which
+// isLeaving is true, or 0. It needs only Members, Replicas and Holdings. With over two replicas the result may be too low.
+func (n *Node) ComputeMissingBytes(isLeaving func(Member) bool) int64 {
+	availableBytes, isStaying := map[string]int64{}, map[string]bool{}
+	var totalAvailableBytes, totalBytes int64
+	for _, member := range n.Members {
+		if !member.IsStore || isLeaving(member) {
+			continue
+		}
+		isStaying[member.Name] = true
+		if member.IsWritable {
+			availableBytes[member.Name] = member.AvailableBytes
+			totalAvailableBytes += member.AvailableBytes
 		}
 	}
-	return max(missingBytes, 0)
+	// excludedBytes holds, by store, the needed copies that it cannot take since it has those segments.
+	excludedBytes := map[string]int64{}
+	for _, holding := range n.Holdings {
+		keepers := slices.DeleteFunc(slices.Clone(holding.StoreNames), func(name string) bool { return !isStaying[name] })
+		if len(keepers) == len(holding.StoreNames) {
+			continue
+		}
+		neededBytes := int64(max(n.Replicas-len(keepers), 0)) * holding.SizeBytes
+		totalBytes += neededBytes
+		for _, name := range keepers {
+			excludedBytes[name] += neededBytes
+		}
+	}
+	missingBytes := max(totalBytes-totalAvailableBytes, 0)
+	for name, sizeBytes := range excludedBytes {
+		missingBytes = max(missingBytes, sizeBytes-(totalAvailableBytes-availableBytes[name]))
+	}
+	return missingBytes
 }

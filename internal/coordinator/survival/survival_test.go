@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -18,10 +19,11 @@ func newNode(zones ...string) *Node {
 		coordinator.IsStore = false
 		coordinator.Name = fmt.Sprint("c", index)
 		store.IsWritable = true
-		store.StoredBytes = 100 << 20
 		store.AvailableBytes = 50 << 20
 		node.Members = append(node.Members, store, coordinator)
-		node.Voters = append(node.Voters, store.getLabel())
+		node.Voters = append(node.Voters, store.GetLabel())
+		partner := fmt.Sprint("s", (index+1)%len(zones))
+		node.Holdings = append(node.Holdings, inventory.Holding{StoreNames: []string{store.Name, partner}, SizeBytes: 50 << 20})
 	}
 	return node
 }
@@ -32,7 +34,7 @@ func TestStatusNamesEachRiskOfAZoneLoss(t *testing.T) {
 	node.ConfinedCounts = map[string]int{"a": 7}
 	node.Members[6].IsWritable = false
 	for _, index := range []int{5, 7, 8, 9} {
-		node.Members[index] = Member{IsStore: node.Members[index].IsStore, Zone: node.Members[index].Zone}
+		node.Members[index] = Member{IsStore: node.Members[index].IsStore, Name: node.Members[index].Name, Zone: node.Members[index].Zone}
 	}
 	require.Equal(t, []protocol.ZoneStatus{
 		{Name: "a", Stores: 2, Coordinators: 2, Voters: 2, Risks: []string{
@@ -76,6 +78,10 @@ func TestRestartRisksAreThoseThatTheMembersCanAvoid(t *testing.T) {
 		"a voter without a zone is absent": {
 			[]string{"", "", ""}, func(node *Node) { node.Members[0].CanVote = false }, []string{"without store s1", "without store s2"},
 		},
+		"a coordinator of two zones is absent": {[]string{"a", "a", "b"}, func(node *Node) {
+			node.Members[1] = Member{Name: "c0"}
+			node.RecallZones(map[string]string{"coordinator c0": "a"})
+		}, nil},
 		"a change": {[]string{"a", "b", "c"}, func(node *Node) { node.HasJustChanged = true }, []string{changeRisk}},
 		"one replica": {[]string{"a", "b", "c"}, func(node *Node) {
 			giveVoteToSecondZone(node)
@@ -92,4 +98,15 @@ func TestRestartRisksAreThoseThatTheMembersCanAvoid(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMissingSpaceCountsOnlyTheCopiesThatAreNeeded(t *testing.T) {
+	isLeaving := func(member Member) bool { return member.Name == "s2" }
+	node := newNode("a", "b", "c")
+	require.Zero(t, node.ComputeMissingBytes(isLeaving))
+	node.Members[0].AvailableBytes = 10 << 20
+	node.Members[2].AvailableBytes = 1 << 40
+	require.EqualValues(t, 40<<20, node.ComputeMissingBytes(isLeaving), "s1 cannot take the segments that it holds")
+	node.Replicas = 1
+	require.Zero(t, node.ComputeMissingBytes(isLeaving), "every segment has another copy")
 }
