@@ -150,7 +150,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	h.handle("POST /rpc", acceptClassicEvents(h.serveRPC), classicEventsParameter)
 	h.handle("POST /rpc/{$}", acceptClassicEvents(h.serveRPC), classicEventsParameter)
 	h.handleAdmitted("GET /v1/meta", costOfScan, h.serveMeta, "from", "to")
-	h.handleAdmitted("GET /archive/{path...}", costOfArchiveFile, h.serveArchive)
+	h.handleAdmitted("GET /archive/{path...}", costOfArchiveFile, h.serveArchive, archive.CacheBypassParameter)
 	checks := verifyapi.NewHandler(backend)
 	h.handle("GET "+verifyapi.SegmentsPath, checks.ServeHTTP, "from", "to")
 	h.handle("GET "+verifyapi.PathPrefix, checks.ServeHTTP)

@@ -75,6 +75,7 @@ func TestErrors(t *testing.T) {
 			{"/rpc", 405, "POST"},
 			{"/archive/" + archive.GetCheckpointPath(archive.CategoryLedger, 255), 404, "not_found"},
 			{"/archive/" + archive.GetBucketPath(node.Snapshots[255].NewBuckets[0].Hash()), 404, "not_found"},
+			{"/archive/" + archive.GetCheckpointPath(archive.CategoryLedger, 255) + "?nocache=1", 404, "not_found"},
 			{"/archive/scp/00/00/00/scp-0000003f.xdr.gz", 404, "not_found"},
 		} {
 			node.requireError(test.path, test.statusCode, test.expectedText)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/url"
 	"runtime"
 	"slices"
@@ -59,6 +60,9 @@ type Source struct {
 	cache    batchCache
 
 	mutex sync.Mutex
+	// membersContext ends when members is replaced.
+	membersContext context.Context
+	cancelMembers  context.CancelFunc
 	// origins holds the origin of each recent ledger, at its sequence modulo originCount.
 	origins map[chain.Sequence]ledgerOrigin
 	// downloads holds a channel for each batch that is larger than a checkpoint and in flight. It is closed when the fetch ends.
@@ -84,6 +88,7 @@ func NewSource(passphrase string) *Source {
 		origins:  map[chain.Sequence]ledgerOrigin{}, downloads: map[chain.Range]chan struct{}{},
 	}
 	s.members.Store(&memberSet{})
+	s.membersContext, s.cancelMembers = context.WithCancel(context.Background())
 	return s
 }
 
@@ -108,7 +113,7 @@ func (s *Source) Configure(settings Settings) error {
 		if address := networkURLs[config.URL]; address != nil {
 			added.config.URL, added.name, added.isNetwork = address.String(), httpclient.GetOrigin(address), true
 		}
-		if known := previous[name]; known != nil && withoutCaps(known.config) == withoutCaps(config) && known.isNetwork == added.isNetwork {
+		if known := previous[name]; known != nil && withoutCaps(known.config) == withoutCaps(added.config) && known.isNetwork == added.isNetwork {
 			added = known
 		}
 		if members[name] == nil {
@@ -121,8 +126,19 @@ func (s *Source) Configure(settings Settings) error {
 	if err := s.pool.Configure(mirror.Config{Mirrors: configs, TransientTimeout: settings.TransientTimeout, OnRejection: settings.OnRejection}); err != nil {
 		return err
 	}
-	s.members.Store(&members)
+	if !maps.Equal(members, previous) {
+		s.replaceMembers(members)
+	}
 	return nil
+}
+
+// replaceMembers also restarts the running fetches, which would keep asking only the previous members.
+func (s *Source) replaceMembers(members memberSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.members.Store(&members)
+	s.cancelMembers()
+	s.membersContext, s.cancelMembers = context.WithCancel(context.Background())
 }
 
 func withoutCaps(config protocol.MirrorConfig) protocol.MirrorConfig {
@@ -299,9 +315,28 @@ func (r *request) isLastResort(name string, m *member) bool {
 	return m.hasRecentGap()
 }
 
-// fetch serves r from the cache or the pool, and returns the member whose batch was accepted.
-func (s *Source) fetch(ctx context.Context, r request) (served *member, err error) {
-	members := *s.members.Load()
+// fetch serves r from the cache or the pool, and returns the member whose batch was accepted. It starts again if the members change.
+func (s *Source) fetch(ctx context.Context, r request) (*member, error) {
+	accept, hasResult := r.accept, false
+	r.accept = func(extracted []chain.Ledger) error {
+		err := accept(extracted)
+		_, isInvalid := errors.AsType[*engine.InvalidMetaError](err)
+		hasResult = !isInvalid
+		return err
+	}
+	for {
+		s.mutex.Lock()
+		members, membersContext := *s.members.Load(), s.membersContext
+		s.mutex.Unlock()
+		served, err := s.fetchFromMembers(ctx, membersContext, members, r)
+		if isOutdated := membersContext.Err() != nil && ctx.Err() == nil; err == nil || hasResult || !isOutdated {
+			return served, err
+		}
+	}
+}
+
+// fetchFromMembers is one attempt of fetch, which stops waiting for members when membersContext ends.
+func (s *Source) fetchFromMembers(ctx, membersContext context.Context, members memberSet, r request) (served *member, err error) {
 	needed := chain.Range{First: r.ledgers[0].Sequence, Last: r.ledgers[len(r.ledgers)-1].Sequence}
 	includes := func(name string) bool {
 		return members[name] != nil && (members[name].config.IsTrusted || !r.onlyTrusted) && (r.only == "" || r.only == name)
@@ -320,6 +355,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		}
 		s.reject(&r, cached.origin, contentErr)
 	}
+	var isAccepted bool
 	var acceptErr error // is the caller's own, even if it is the failure of another pool
 	object := mirror.ObjectRequest{
 		Name: fmt.Sprintf("the meta of ledger %d", needed.First), Checkpoint: needed.First.Checkpoint(), Includes: includes, IsUnproven: r.isUnproven,
@@ -341,7 +377,8 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 			if acceptErr = localErr; acceptErr != nil {
 				return mirror.NewLocalError(acceptErr)
 			}
-			if served.noteServed(needed.First); contentErr == nil && !needed.Covers(received.Ledgers) {
+			isAccepted = contentErr == nil
+			if served.noteServed(needed.First); isAccepted && !needed.Covers(received.Ledgers) {
 				s.cache.add(received)
 			}
 			return contentErr
@@ -358,8 +395,11 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		}
 		defer s.fetches.Release(1)
 	}
-	err = s.pool.FetchObject(ctx, object)
-	if acceptErr != nil {
+	poolContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(membersContext, cancel)()
+	err = s.pool.FetchObject(poolContext, object)
+	if isAccepted || acceptErr != nil {
 		return served, acceptErr
 	}
 	members.attributeFailure(ctx, err)

@@ -44,6 +44,8 @@ type byteRange struct{ first, sizeBytes int64 }
 type fileRequest struct {
 	path        string
 	bypassCache bool
+	// omitsBypassQuery leaves only the header of bypassCache.
+	omitsBypassQuery bool
 	// piece, unless it is empty, limits the request. A mirror may answer with the whole file for the first piece.
 	piece byteRange
 	// fileBytes, if positive, is the size that the file must have.
@@ -52,6 +54,8 @@ type fileRequest struct {
 	offset   int64
 	previous *response
 }
+
+func (r *fileRequest) hasBypassQuery() bool { return r.bypassCache && !r.omitsBypassQuery }
 
 // newHTTPClient gives each request its own connection, so a hedge does not share
 // a stalled one. It does not decompress: readContent does, after any resumption.
@@ -86,6 +90,10 @@ func (l *location) openFile(ctx context.Context, client *http.Client, request fi
 			_, _ = io.Copy(io.Discard, reply.Body) // A failure costs only the connection.
 		}
 		reply.Body.Close()
+		if reply.StatusCode == http.StatusBadRequest && request.hasBypassQuery() { // Some servers refuse an unknown parameter.
+			request.omitsBypassQuery = true
+			return l.openFile(ctx, client, request)
+		}
 		return nil, err
 	}
 	validator := reply.Header.Get("ETag")
@@ -138,8 +146,9 @@ func (l *location) newHTTPRequest(ctx context.Context, request fileRequest) (*ht
 	if request.bypassCache || request.path == archive.RootStatePath {
 		header.Set("Cache-Control", "no-cache")
 	}
-	if request.bypassCache { // Many caches ignore the request header, but few ignore the query.
-		httpRequest.URL.RawQuery = strings.TrimPrefix(l.base.RawQuery+"&nocache="+strconv.FormatInt(time.Now().UnixNano(), 36), "&")
+	if request.hasBypassQuery() { // Many caches ignore the request header, but few ignore the query.
+		parameter := archive.CacheBypassParameter + "=" + strconv.FormatInt(time.Now().UnixNano(), 36)
+		httpRequest.URL.RawQuery = strings.TrimPrefix(l.base.RawQuery+"&"+parameter, "&")
 	}
 	if request.offset > 0 {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", request.piece.first+request.offset, request.piece.first+request.previous.sizeBytes-1))

@@ -147,6 +147,23 @@ func TestCached404IsRevalidated(t *testing.T) {
 	})
 }
 
+func TestRevalidationOmitsAQueryThatTheMirrorRefuses(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 1000)
+		pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.URL.RawQuery != "":
+				writer.WriteHeader(http.StatusBadRequest)
+			case request.Header.Get("Cache-Control") != "no-cache":
+				http.NotFound(writer, request)
+			default:
+				bucket.serve(writer, request)
+			}
+		})))
+		require.NoError(t, bucket.fetch(t, pool))
+	})
+}
+
 func TestRetryAfterIsHonored(t *testing.T) {
 	t.Parallel()
 	bubble.Run(t, func(t *bubble.T) {

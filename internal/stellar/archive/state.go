@@ -246,5 +246,8 @@ func compareHashes(left, right chain.Hash) int { return bytes.Compare(left[:], r
 // AcceptClearedMergesHeader, with the value "true", asks a node for a state file even if it lacks the pending merges.
 const AcceptClearedMergesHeader = "Ledgersync-Accept-Cleared-Merges"
 
+// CacheBypassParameter is the query parameter whose unique value takes a request for a file past the caches.
+const CacheBypassParameter = "nocache"
+
 // AcceptUnprovenMergesHeader, with the value "true", asks a node for a state file even if its pending merges have no proof. The client proves them itself.
 const AcceptUnprovenMergesHeader = "Ledgersync-Accept-Unproven-Merges"
