@@ -273,6 +273,35 @@ func TestFingerprintsSurviveTheLossOfEveryCoordinatorAndSegment(t *testing.T) {
 	})
 }
 
+// An earlier release has stitched the receipts without fingerprints. The store computes those when it opens its segments.
+func TestAbsentFingerprintsAreTakenFromTheStoresBeforeASegmentIsLost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		listProvenReceipts := func() []*chain.Receipt {
+			receipts := listReceipts(0, 2)
+			for _, receipt := range receipts {
+				receipt.Provenance = []chain.Provenance{{Range: receipt.Range, Method: chain.MethodProvenMeta}}
+			}
+			return receipts
+		}
+		upload(listProvenReceipts(), stores...)
+		n.waitForWatermark(191)
+		time.Sleep(quietDuration)
+		require.NoError(t, n.stop())
+		completed := listProvenReceipts()
+		expected := withFingerprints(completed)
+		upload(completed, stores...)
+		n.restart()
+		testutil.WaitUntil(t, "the store's list of receipts has the fingerprints", func() bool {
+			var actual []byte
+			for _, receipt := range stores[0].openReplica(true).GetContents().Receipts {
+				actual = append(actual, receipt.Fingerprints...)
+			}
+			return slices.Equal(actual, expected)
+		})
+	})
+}
+
 func TestAnchorsSurviveAFailoverWithoutTheirSource(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, _ := newReplicatedNode(t)

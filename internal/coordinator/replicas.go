@@ -55,6 +55,21 @@ func (l *leader) updateReplicas() {
 	}
 }
 
+// adoptFingerprints completes the receipts of an earlier release from the stores' inventories, while their segments are intact.
+// The members then receive every receipt again, so a leadership does it only once.
+func (l *leader) adoptFingerprints() {
+	hasReplaced := l.prefix.Stitcher.AdoptFingerprints(func(ledgers chain.Range) *chain.Receipt {
+		if segment := l.prefix.Table.GetSegment(ledgers); segment != nil {
+			return segment.Receipt
+		}
+		return nil
+	})
+	if hasReplaced {
+		l.replicas.Source.ClearReceipts()
+		l.updateReplicas()
+	}
+}
+
 // countSettledRanges returns the number of aligned ranges whose content the record has settled.
 func (l *leader) countSettledRanges() int { return l.prefix.Size.Index(l.getSettled().Ledger + 1) }
 

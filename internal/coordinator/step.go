@@ -67,6 +67,7 @@ func (l *leader) updateWorking(now time.Time) {
 	}
 	hasSummary := l.summary.restored.Version != replication.Version{}
 	if l.stores.IsSettled(now) && l.replicas.IsSettled(now.Sub(l.startTime), l.stores.CountMembers(), hasSummary) {
+		l.adoptFingerprints()
 		l.isWorking = true
 		close(l.working)
 	}

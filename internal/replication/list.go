@@ -28,7 +28,12 @@ type list[Item any] struct {
 }
 
 func newReceiptList(keepsItems bool) list[*chain.Receipt] {
-	hashReceipt := func(receipt *chain.Receipt) uint64 { return receipt.GetSegmentID().Digest }
+	hashReceipt := func(receipt *chain.Receipt) uint64 {
+		if receipt.LacksFingerprints() { // A list in which it is completed must replace this one.
+			return ^receipt.GetSegmentID().Digest
+		}
+		return receipt.GetSegmentID().Digest
+	}
 	return list[*chain.Receipt]{hashItem: hashReceipt, maxBatchSize: maxBatchReceipts, keepsItems: keepsItems}
 }
 

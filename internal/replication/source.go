@@ -55,6 +55,9 @@ func (s *Source) SetReceipts(all []*chain.Receipt) bool {
 	return len(added) > 0
 }
 
+// ClearReceipts lets the next SetReceipts replace every receipt.
+func (s *Source) ClearReceipts() { s.receipts.truncate(0) }
+
 // AddAnchors appends anchors.
 func (s *Source) AddAnchors(anchors []chain.Anchor) {
 	for batch := range slices.Chunk(anchors, maxBatchAnchors) {

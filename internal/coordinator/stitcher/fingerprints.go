@@ -1,6 +1,10 @@
 package stitcher
 
-import "ledgersync/internal/stellar/chain"
+import (
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+)
 
 // Fingerprints holds the chain.Receipt.Fingerprints of consecutive ledgers from First.
 type Fingerprints struct {
@@ -32,6 +36,37 @@ func (s *Stitcher) SelectFingerprints(ledgers chain.Range) (selected []byte) {
 		}
 	}
 	return selected
+}
+
+// CountCompleteReceipts returns the number of leading GetProvenReceipts that lack no fingerprints. The stores need not send those.
+func (s *Stitcher) CountCompleteReceipts() int {
+	if index := slices.IndexFunc(s.GetProvenReceipts(), (*chain.Receipt).LacksFingerprints); index >= 0 {
+		return index
+	}
+	return s.provenCount
+}
+
+// AdoptFingerprints gives each receipt that lacks fingerprints those of findStored, which returns the receipt
+// of a stored segment, or nil. It reports whether that has replaced any element of GetReceipts.
+func (s *Stitcher) AdoptFingerprints(findStored func(chain.Range) *chain.Receipt) (hasReplaced bool) {
+	for index, receipt := range s.receipts {
+		if !receipt.LacksFingerprints() {
+			continue
+		}
+		stored := findStored(receipt.Range)
+		if stored == nil || stored.LacksFingerprints() || !stored.Equal(receipt) {
+			continue
+		}
+		if !hasReplaced {
+			s.receipts, hasReplaced = slices.Clone(s.receipts), true
+		}
+		completed := *receipt
+		// A copy that was executed has none. They then count as unknown, so that no leader asks for them again.
+		completed.Fingerprints = make([]byte, receipt.Range.Count())
+		copy(completed.Fingerprints, stored.Fingerprints)
+		s.receipts[index] = &completed
+	}
+	return hasReplaced
 }
 
 // appendFingerprints appends added at offset, after zeros for the ledgers that have none.

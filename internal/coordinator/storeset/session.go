@@ -240,7 +240,7 @@ func (s *Session) BuildCommand() *protocol.StoreCommand {
 	if stitched := set.prefix.Stitcher; !s.isInventoryRequested {
 		s.isInventoryRequested = true
 		s.recordedStart = s.selectDigestStart()
-		receiptsFrom := set.prefix.Size.Range(len(stitched.GetProvenReceipts())).First
+		receiptsFrom := set.prefix.Size.Range(stitched.CountCompleteReceipts()).First
 		command.Requests.Inventory = &protocol.InventoryRequest{ReceiptsFrom: receiptsFrom, DigestsFrom: s.recordedStart}
 	}
 	s.addSettledContent(&command)

@@ -46,6 +46,18 @@ func (r *Receipt) IsCloned(ledger Sequence) bool {
 	return slices.ContainsFunc(r.Provenance, func(run Provenance) bool { return run.Range.Contains(ledger) && run.ClonedFrom != "" })
 }
 
+// NeedsFingerprints reports whether any meta of a segment with provenance came from a meta source.
+func NeedsFingerprints(provenance []Provenance) bool {
+	return slices.ContainsFunc(provenance, func(run Provenance) bool {
+		return run.Method == MethodProvenMeta || run.Method == MethodTrustedMeta
+	})
+}
+
+// LacksFingerprints reports whether r needs Fingerprints and has none, as in the releases that predate them.
+func (r *Receipt) LacksFingerprints() bool {
+	return len(r.Fingerprints) == 0 && NeedsFingerprints(r.Provenance)
+}
+
 // GetRunningDigest returns the running digest of ledger Range.Last.
 func (r *Receipt) GetRunningDigest() Hash { return r.CheckpointDigests[len(r.CheckpointDigests)-1] }
 

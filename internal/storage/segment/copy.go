@@ -51,7 +51,7 @@ func (r *Reader) writeCopy(output io.Writer, offset int64, engine string, proven
 		}
 	}
 	var rows []byte
-	if needsFingerprints(provenance) { // The source's own may be absent, and nothing proves them.
+	if chain.NeedsFingerprints(provenance) { // The source's own may be absent, and nothing proves them.
 		if rows, err = r.readLedgerRows(copied.getRange()); err != nil {
 			return err
 		}

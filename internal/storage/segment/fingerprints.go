@@ -6,11 +6,15 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// needsFingerprints reports whether any meta of a segment with provenance came from a meta source.
-func needsFingerprints(provenance []chain.Provenance) bool {
-	return slices.ContainsFunc(provenance, func(run chain.Provenance) bool {
-		return run.Method == chain.MethodProvenMeta || run.Method == chain.MethodTrustedMeta
-	})
+// addAbsentFingerprints computes the fingerprints that an earlier release has not stored.
+func (r *Reader) addAbsentFingerprints() error {
+	receipt := &r.info.Receipt
+	if !receipt.LacksFingerprints() {
+		return nil
+	}
+	rows, err := r.readLedgerRows(receipt.Range)
+	receipt.Fingerprints = listFingerprints(rows)
+	return err
 }
 
 // listFingerprints returns chain.Receipt.Fingerprints for the encoded rows of a ledger table.

@@ -22,7 +22,7 @@ type Reader struct {
 	hasUnredactedSource bool
 }
 
-// Open reads the last page of a segment file, and earlier ones only as far as they hold provenance.
+// Open reads the last page of a segment file, and earlier ones only as far as they hold provenance, or yield absent fingerprints.
 func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 	r := &Reader{pages: pageReader{file: file, fileBytes: sizeBytes}}
 	pageNumber := (sizeBytes - 1) / pageBytes
@@ -52,6 +52,9 @@ func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 		return nil, err
 	}
 	if err := parseProvenance(stored, &r.info.Receipt); err != nil {
+		return nil, err
+	}
+	if err := r.addAbsentFingerprints(); err != nil {
 		return nil, err
 	}
 	r.hasUnredactedSource = redactSources(r.info.Receipt.Provenance)

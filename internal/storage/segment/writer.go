@@ -325,7 +325,7 @@ func writeTables(pages *pageWriter, ledgerRows []ledgerRow, fileRows []fileRow, 
 	for i := range ledgerRows {
 		tables = ledgerRows[i].appendTo(tables)
 	}
-	if needsFingerprints(provenance) {
+	if chain.NeedsFingerprints(provenance) {
 		fingerprints = listFingerprints(tables)
 	}
 	for i := range fileRows {
