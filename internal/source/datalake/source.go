@@ -304,6 +304,11 @@ type request struct {
 	accept func(extracted []chain.Ledger) error
 }
 
+// includes reports whether the member m with the given name may be asked. m is nil for a name that is not a member's.
+func (r *request) includes(name string, m *member) bool {
+	return m != nil && (m.config.IsTrusted || !r.onlyTrusted) && (r.only == "" || r.only == name)
+}
+
 // isLastResort reports whether the member m with the given name is asked only if the others fail.
 func (r *request) isLastResort(name string, m *member) bool {
 	if m.isNetwork || name == r.avoided || r.batchSize > 0 && m.getBatchSize() > r.batchSize {
@@ -338,9 +343,7 @@ func (s *Source) fetch(ctx context.Context, r request) (*member, error) {
 // fetchFromMembers is one attempt of fetch, which stops waiting for members when membersContext ends.
 func (s *Source) fetchFromMembers(ctx, membersContext context.Context, members memberSet, r request) (served *member, err error) {
 	needed := chain.Range{First: r.ledgers[0].Sequence, Last: r.ledgers[len(r.ledgers)-1].Sequence}
-	includes := func(name string) bool {
-		return members[name] != nil && (members[name].config.IsTrusted || !r.onlyTrusted) && (r.only == "" || r.only == name)
-	}
+	includes := func(name string) bool { return r.includes(name, members[name]) }
 	if r.batchSize > chain.CheckpointLedgers && !mirror.IsProbe(ctx) {
 		release, err := s.lockDownload(ctx, sep54.AlignRange(needed.First, r.batchSize))
 		if err != nil {
