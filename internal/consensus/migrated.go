@@ -60,7 +60,7 @@ func (s NamedState) listAddressedStores() (members []protocol.Member) {
 func checkMigratedReports(reports []report) error {
 	states := make([]NamedState, len(reports))
 	for index, heard := range reports {
-		states[index] = NamedState{Name: heard.memberKey.String(), Role: heard.Role, State: heard.state}
+		states[index] = NamedState{Name: heard.String(), Role: heard.Role, State: heard.state}
 	}
 	return CheckMigratedStores(states)
 }
