@@ -19,6 +19,15 @@ An issuer has no balance of its own asset, so its statement omits that asset. Fr
 | An index key for the issuer of each event's asset | The most selective. An upgraded node could not answer for old ledgers until its index is rebuilt |
 | **`redemptions=true`, over the account's ledgers and those with any `burn` topic** | Chosen. It needs no new key. It reads whole ledgers, since the selection of transactions matches only binary keys |
 
+Measured on a loaded machine, over all 2,047 ledgers of a generated chain with 20 transactions a ledger, 35% of them calls. The three runs alternated, and the first was cold:
+
+| Statement | Without `redemptions` | With it |
+|---|---|---|
+| 2,083 rows | 361, 84 and 72 ms | 451, 72 and 77 ms |
+| 21 rows | 12, 9 and 4 ms | 16, 6 and 8 ms |
+
+The cost on the public network was not measured. It grows with the size of the ledgers, and with the share of them that has a burn.
+
 Mints are left out on purpose: they are no deposits, and with their topic the search would read every ledger in which any token is minted.
 
 ## The muxed ID of a redemption by a contract call
