@@ -84,7 +84,9 @@ type Snapshot struct {
 	Consensus consensus.State
 	// Committed is a watermark that this member has seen committed. Only stores have one.
 	Committed chain.Sequence `json:",omitempty"`
-	Origin    Origin         `json:",omitzero"`
+	// Digests is the end of the checkpoint digests that a store has synced. It tells them from those of another node.
+	Digests chain.DigestListEnd `json:",omitzero"`
+	Origin  Origin              `json:",omitzero"`
 	// WriteCount selects the slots of the record file. It is 0 if that file has no intact slot.
 	WriteCount uint64
 }
@@ -185,12 +187,18 @@ func (d *Directory) SaveState(state consensus.State) error {
 
 // SaveCommitted durably raises Snapshot.Committed to watermark.
 func (d *Directory) SaveCommitted(watermark chain.Sequence) error {
+	return d.SaveProgress(watermark, chain.DigestListEnd{})
+}
+
+// SaveProgress is SaveCommitted, and also sets Snapshot.Digests unless that is longer than digests.
+func (d *Directory) SaveProgress(watermark chain.Sequence, digests chain.DigestListEnd) error {
 	return d.update(func(next *Snapshot) bool {
-		if watermark <= next.Committed {
-			return false
+		previousCommitted, previousDigests := next.Committed, next.Digests
+		next.Committed = max(next.Committed, watermark)
+		if digests.Count >= next.Digests.Count {
+			next.Digests = digests
 		}
-		next.Committed = watermark
-		return true
+		return next.Committed != previousCommitted || next.Digests != previousDigests
 	})
 }
 

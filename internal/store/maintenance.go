@@ -97,8 +97,9 @@ func (s *server) flushState() {
 		reportedLedger := s.reader.GetReportedLedger()
 		s.problems.reportDiskError(s.digests.Flush())
 		// After a power loss of all stores, only the digests prove which segments up to that ledger are stitched.
-		s.problems.reportDiskError(vfs.IgnoreReadOnly(s.digests.Sync()))
-		s.problems.reportDiskError(s.directory.SaveCommitted(reportedLedger))
+		digests, err := s.digests.Sync()
+		s.problems.reportDiskError(vfs.IgnoreReadOnly(err))
+		s.problems.reportDiskError(s.directory.SaveProgress(reportedLedger, digests))
 	}
 }
 

@@ -72,7 +72,7 @@ func (s *server) openSegments(identity protocol.Identity) error {
 	})
 	segments, err := segmentstore.Open(segmentstore.Options{
 		FS: s.options.FS, Directory: s.options.Directory, Identity: identity, NodeID: s.options.NodeID,
-		Watermark: s.initial.Consensus.Record.Watermark, Committed: s.initial.Committed,
+		Watermark: s.initial.Consensus.Record.Watermark, Committed: s.initial.Committed, SavedDigests: s.initial.Digests,
 		Digests: s.digests, CheckMemoryBytes: s.options.RequestMemoryBytes,
 		History: &nodeHistory{reader: s.reader}, ReportProblem: s.problems.reportProblem, ProveMerges: s.mergeProver.ProveState,
 	})

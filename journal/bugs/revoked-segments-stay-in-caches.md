@@ -25,5 +25,5 @@ Only the store that removed a segment cleared a cache, and only that of its ledg
 
 Such a removal makes every store copy its shard again.
 
-The store still believes those marks until a leader compares its inventory, if the other node has the same `node_id`: `identity/foreign_marks_count_without_coordinator.py`.
+That the store believed those marks at all is [another bug](foreign-digests-prove-foreign-segments.md).
 `stitched` and `digests` would have to be bound to the node's instance ID, which changes their formats.

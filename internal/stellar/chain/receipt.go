@@ -89,6 +89,12 @@ type Watermark struct {
 	CloseTime     int64 // Unix seconds
 }
 
+// DigestListEnd identifies the content digests of the first Count checkpoints, since each covers the earlier ones.
+type DigestListEnd struct {
+	Count int
+	Last  Hash
+}
+
 // ComputeRunningDigest returns the running digest of ledger, which covers the
 // ledgers of its checkpoint up to and including it. previous is the running
 // digest of the ledger before; it is ignored for the first ledger of a

@@ -141,16 +141,48 @@ func (l *loader) loadMarks(files []*entry) {
 			unmarked = append(unmarked, file)
 		}
 	}
-	if l.options.Digests != nil {
-		prover := receiptProver{l.options.Digests, l.options.Watermark}
-		l.checkDigests(prover, marked)
-		l.proveSegments(prover, unmarked)
+	if l.options.Digests == nil {
+		return
 	}
+	prover := receiptProver{l.options.Digests, l.options.Watermark}
+	if areMarksValid := l.checkOrigin(prover, marked); !areMarksValid {
+		for _, file := range marked {
+			file.isStitched.Store(false)
+		}
+		log.Invalidate()
+		unmarked = slices.SortedFunc(slices.Values(slices.Concat(marked, unmarked)), compareDescending)
+	}
+	l.proveSegments(prover, unmarked)
 }
 
-// checkDigests discards the store's digests if they contradict marked, which descends by last ledger.
+// checkOrigin discards the store's digests if they are not its own, and reports whether the marks are. Either file may have come
+// with the segments of another node, so the record decides where it can, and otherwise the marks, whose checksums have the node's ID.
+func (l *loader) checkOrigin(prover receiptProver, marked []*entry) (areMarksValid bool) {
+	saved, digests := l.options.SavedDigests, prover.digests
+	last, hasSavedCount := digests.GetDigest(saved.Count - 1)
+	isConfirmed := saved.Count > 0 && hasSavedCount && last == saved.Last
+	isRefuted := hasSavedCount && last != saved.Last
+	if isRefuted { // Only marks that contradict those digests are known not to have come with them.
+		prover.watermark = chain.Watermark{}
+	}
+	lastEqual, doMarksDiffer := l.compareMarks(prover, marked)
+	switch {
+	case isConfirmed:
+		return !doMarksDiffer
+	case isRefuted, doMarksDiffer:
+		digests.Clear()
+		l.problems.report(nil, fmt.Errorf("the checkpoint digests in %s contradict the record or a stitched segment, and are fetched again",
+			l.options.Directory))
+		return doMarksDiffer
+	case !hasSavedCount: // Of a file that is too short, only what the marks confirm is known to be the store's.
+		digests.Truncate((lastEqual + 1).CheckpointIndex())
+	}
+	return true
+}
+
+// compareMarks is receiptProver.compareDigests for marked, which descends by last ledger.
 // Each digest covers all earlier ledgers, so the highest comparable segment decides.
-func (l *loader) checkDigests(prover receiptProver, marked []*entry) {
+func (l *loader) compareMarks(prover receiptProver, marked []*entry) (lastEqual chain.Sequence, isDifferent bool) {
 	for _, file := range marked {
 		if file.id.Range.First.CheckpointIndex() > prover.digests.GetCount() {
 			continue
@@ -159,17 +191,11 @@ func (l *loader) checkDigests(prover receiptProver, marked []*entry) {
 		if err != nil {
 			continue // The inventory or the scrub handles the error.
 		}
-		lastEqual, isDifferent := prover.compareDigests(receipt)
-		if isDifferent {
-			prover.digests.Clear()
-			l.problems.report(nil, fmt.Errorf("the checkpoint digests in %s contradict the stitched segment %s and are fetched again",
-				l.options.Directory, file.id.Range))
-			return
-		}
-		if lastEqual > 0 {
-			return
+		if lastEqual, isDifferent = prover.compareDigests(receipt); isDifferent || lastEqual > 0 {
+			break
 		}
 	}
+	return lastEqual, isDifferent
 }
 
 // proveSegments marks those of files, which descend by last ledger, that prover accepts.

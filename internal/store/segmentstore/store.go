@@ -51,6 +51,8 @@ type Options struct {
 	// Watermark is that of the store's record. With Digests, which may be nil, it tells Open which segments are stitched.
 	Watermark chain.Watermark
 	Digests   *statefile.DigestLog
+	// SavedDigests is what the store's record says of Digests, or zero.
+	SavedDigests chain.DigestListEnd
 	// Committed is a watermark that the store has seen committed. Stored marks are valid up to it or Watermark, whichever is higher.
 	Committed chain.Sequence
 	// MaxOpenFiles bounds the segment files that stay open between reads. Zero means 512,

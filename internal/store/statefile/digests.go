@@ -97,7 +97,10 @@ func (l *DigestLog) ListDigests() []chain.Hash {
 }
 
 // Clear drops all digests, in memory.
-func (l *DigestLog) Clear() { _ = l.Append(0, nil) } // index 0 is always valid
+func (l *DigestLog) Clear() { l.Truncate(0) }
+
+// Truncate keeps at most count digests, in memory.
+func (l *DigestLog) Truncate(count int) { _ = l.Append(count, nil) } // It fails only if there are fewer.
 
 // WaitForDigest returns the digest of a checkpoint as soon as the log has it.
 func (l *DigestLog) WaitForDigest(ctx context.Context, checkpointIndex int) (chain.Hash, error) {
@@ -184,23 +187,25 @@ func (l *DigestLog) Flush() error {
 	return nil
 }
 
-// Sync makes the flushed digests durable. It does nothing if they are.
-func (l *DigestLog) Sync() error {
+// Sync makes the flushed digests durable, and returns their end. It writes nothing if they are durable.
+func (l *DigestLog) Sync() (end chain.DigestListEnd, _ error) {
 	l.flushMutex.Lock()
+	end.Count = l.flushedCount
+	end.Last, _ = l.GetDigest(end.Count - 1)
 	needsSync := !l.isSynced && l.flushedCount > 0
 	needsEntrySync := !l.isEntrySynced
 	l.isSynced = true
 	l.flushMutex.Unlock() // A slow disk must not delay the leader's next digests.
 	if !needsSync {
-		return nil
+		return end, nil
 	}
 	err := syncLog(l.fileSystem, l.path, needsEntrySync)
 	l.flushMutex.Lock()
 	defer l.flushMutex.Unlock()
 	if err != nil {
 		l.isSynced = false
-		return fmt.Errorf("sync checkpoint digests: %w", err)
+		return chain.DigestListEnd{}, fmt.Errorf("sync checkpoint digests: %w", err)
 	}
 	l.isEntrySynced = true
-	return nil
+	return end, nil
 }
