@@ -27,6 +27,8 @@ A poisoned file cannot be recognized, because a later merge drops the foreign se
 | It answers everything as before | The wrong answers last until the rebuild ends |
 | It answers everything, each hit is confirmed, and its removals exclude no member | Chosen. Poison only adds entries, so confirmation removes it |
 
+One exception came later: rules 4 also add [calls that rules 3 lack](bugs/old-index-omits-muxed-transfer.md), so those histories are 503 meanwhile.
+
 Until then a list reads one ledger for each member that it has ever had, so the offers of a market maker come in many short pages.
 What forged meta has kept out of an old file stays absent until that file is rebuilt.
 
@@ -54,9 +56,9 @@ Measured on 4 cores of a shared machine, alternately:
 
 | Seconds from the start until | c11488c6 | This version |
 |---|---|---|
-| The store has joined | 4.30 | 0.03 |
-| It serves a ledger | 4.31 | 0.59 |
-| A search covers all ledgers | 4.31 | 5.47 |
+| The store has joined | 4.30, 3.61, 3.40 | 0.03, 0.01, 0.01 |
+| It serves a ledger | 4.31, 3.61, 3.40 | 0.59, 0.25, 0.57 |
+| A search covers all ledgers | 4.31, 3.61, 3.40 | 5.47, 3.28, 3.61 |
 
 The first ledger waits for the proof of its segment's page checksums. The runs keep their size, measured on recorded public ledgers: 61.15, 78.96 and 47.33 bytes a transaction at protocols 19, 22 and 26, against 61.17, 79.01 and 47.34.
 

@@ -258,13 +258,14 @@ func (h *Handler) requireHistory(ctx context.Context, account *[32]byte) error {
 	if account == nil || knownAccounts.Contains(*account) {
 		return nil
 	}
-	selection := horizon.NewSelection(horizon.Transactions)
+	// The event of an asset contract makes an account the participant of a payment alone.
+	// Payments go first, since an index that is being rebuilt after an upgrade answers only for them.
+	selection := horizon.NewSelection(horizon.Payments)
 	selection.Account = account
 	selection.IncludesFailed = true
 	records, _, err := h.readPage(ctx, selection, 1)
 	if err == nil && len(records) == 0 {
-		// The event of an asset contract makes an account the participant of an operation alone.
-		selection.Collection = horizon.Payments
+		selection.Collection = horizon.Transactions
 		records, _, err = h.readPage(ctx, selection, 1)
 	}
 	if err != nil {

@@ -33,6 +33,17 @@ func TestOutdatedRunServesTheKeysOfItsRulesUntilItIsRebuilt(t *testing.T) {
 	}
 }
 
+func TestKeysThatLaterRulesAddNeedThoseRules(t *testing.T) {
+	account := getTestHash(0)
+	require.EqualValues(t, 3, NewAccountTopicKey(account).GetMinRulesVersion(), "topics with a muxed address")
+	require.EqualValues(t, 4, NewContractAccountKey(account).GetMinRulesVersion(), "footprints")
+	for role, expected := range map[Role]uint32{RoleTransaction: 4, RoleOperation: 4, RolePayment: 3} {
+		for _, includesFailed := range []bool{false, true} {
+			require.Equal(t, expected, NewParticipantKey(account, role, includesFailed).GetMinRulesVersion(), "role %d", role)
+		}
+	}
+}
+
 // checkOutdatedRun uses a file that the last release wrote. Versions 1 and 2 have one layout.
 func checkOutdatedRun(t *testing.T, version uint32, part int) {
 	fileSystem, segments, path := memfs.New(), listTestSegments(flushRunCount*mergeFanIn), testDirectory+"/0000000000000001.run"
@@ -53,7 +64,6 @@ func checkOutdatedRun(t *testing.T, version uint32, part int) {
 	defer opened.Close()
 	snapshot := opened.Acquire()
 	keys := append(listTestKeys(7), NewParticipantKey(getTestHash(0), RolePayment, true))
-	require.EqualValues(t, 3, NewAccountTopicKey(getTestHash(0)).GetMinRulesVersion(), "earlier rules lack the topics of muxed addresses")
 	for i, minVersion := range []uint32{1, 2, 2, 1, 3} {
 		hits, err := collectSearch(snapshot, keys[i], chain.Range{First: 7, Last: 7}, Ascending)
 		isCovered := part < CountValidParts(keys[i].GetMinRulesVersion())
