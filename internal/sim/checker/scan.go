@@ -39,6 +39,8 @@ type scannedLedger struct {
 	tokenChanges []tokenChange
 	// createdContracts has the addresses whose instance the ledger creates.
 	createdContracts []string
+	// movedAssets has the assets whose contract has an event in the ledger.
+	movedAssets []string
 }
 
 // ledgerScanner is read-only, so ledgers can be scanned concurrently.
@@ -299,6 +301,9 @@ func (s *ledgerScanner) addEvents(ledger *scannedLedger, events []xdr.ContractEv
 			topics = topics[:len(topics)-1]
 		}
 		isAsset := hasName && computeAssetContract(string(name), s.passphrase) == contract
+		if isAsset {
+			ledger.movedAssets = append(ledger.movedAssets, string(name))
+		}
 		for _, change := range listEventSides(topics, moved) {
 			if change.token = contract; isAsset {
 				assetHolders = append(assetHolders, change.holder)

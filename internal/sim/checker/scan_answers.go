@@ -22,7 +22,7 @@ type chainScan struct {
 	// indexLedgers sets the remaining fields. The lists are in the order of execution.
 	records                       map[RecordList][]Record
 	writesByHolder, writesByAsset map[string][]sequencedWrite
-	// assetsByContract has the issued assets of which an entry holds a balance.
+	// assetsByContract has the assets that an entry or an event names. The entry of a contract's balance names none.
 	assetsByContract map[string]string
 }
 
@@ -58,6 +58,9 @@ func (s *chainScan) indexLedgers() bool {
 		ledger := s.ledgers[sequence]
 		if ledger == nil {
 			return false
+		}
+		for _, asset := range ledger.movedAssets {
+			s.assetsByContract[computeAssetContract(asset, s.passphrase)] = asset
 		}
 		for list, records := range ledger.records {
 			s.records[list] = append(s.records[list], records...)
