@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -157,18 +159,25 @@ func TestFalseMergeOfAReplayedSegmentIsNeitherUsedNorServed(t *testing.T) {
 	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
 		replayed.EditState(t, checkpoint, func(state *archive.State) { state.Levels[5].Next.Output = state.Levels[0].Curr })
 	}
-	replaceSegmentFile(t, listStoreSegments(t, filepath.Join(directory, "store-0"))[3], replayed.WriteSegment(t, ledgers))
+	var forged bytes.Buffer
+	provenance := []chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted}}
+	require.NoError(t, replayed.OpenSegment(t, ledgers).CopyWithProvenance(&forged, engine.NameReplay, provenance))
+	path := replaceSegmentFile(t, listStoreSegments(t, filepath.Join(directory, "store-0"))[3], forged.Bytes())
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "store-0", "checksums"))) // That release had none.
 
 	node := startNodeIn(t, directory, "", mirrorFlag, "--trusted-hashes", source.TrustedHashesPath)
 	node.waitForStatus(t, "the end of the sync", func(status *protocol.Status) bool {
 		require.Nil(t, status.Halt)
 		return status.Watermark == 1087
 	})
+	require.True(t, readTextFile(t, path) == forged.String(), "the forged segment remains until its state file is requested")
 	requireTrueStateFile(t, source.ArchiveDirectory, node.url, 831)
 }
 
-// replaceSegmentFile writes content in place of the segment file at path, whose name ends with its size.
-func replaceSegmentFile(t *testing.T, path string, content []byte) {
+// replaceSegmentFile writes content in place of the segment file at path, and returns the new path, which ends with the size.
+func replaceSegmentFile(t *testing.T, path string, content []byte) string {
 	require.NoError(t, os.Remove(path))
-	require.NoError(t, os.WriteFile(fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(content)), content, 0o600))
+	path = fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(content))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	return path
 }
