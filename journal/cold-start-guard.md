@@ -42,6 +42,22 @@ The evidence only ever adds a wait. It gives no vote, and a cold start waits for
 
 The wait of 1.25 s for forgotten members stays, so that their commands are heard. A member that comes later, or a store's `Committed`, raises `MinWatermark`, which does not depend on an endpoint.
 
+### Which endpoints count
+
+The first version took the first poll of the settings' endpoints. [That poll ends 0.5 s after the first answer](bugs/slow-endpoint-lowers-watermark.md), and
+[the settings may be restored too](bugs/restored-settings-hide-network.md). The target is now the highest tip of every endpoint in the settings and in the leader's configuration, each read by its own client.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout, or a majority of the endpoints | The absent endpoint may be the only current one, so a timeout would still decide a watermark |
+| Any endpoint that calls itself healthy | The lagging endpoint of the script does. Stellar RPC does so up to 30 s behind, and a gateway may not offer `getHealth` |
+| Count the tip of an unhealthy endpoint, and do not wait | It may have been restored with the node, after it had supplied the lost watermark |
+| Follow the configuration's endpoints during a recovery | An operator may have removed one because it led to another chain. Its tip can only delay status, but its hashes would be trusted |
+| **Wait for each endpoint, until a command states the endpoints** | Chosen |
+
+The cost: a second endpoint no longer hides a dead one after a reboot, and neither do settings that differ from the configuration. Status names the endpoint, and `settings set network=URL` ends the wait.
+The record notes that command in `NetworkGeneration`, so it survives a failover, and does not count for the next cold start. A configuration that was restored with the disks still knows no later endpoint.
+
 ### An unfinished sync
 
 A following node catches up in seconds, so it also withholds its watermark after a reboot, and beside any unheard member. A first sync takes hours or days, and may be halted. It withholds only on empty or copied disks.

@@ -114,6 +114,9 @@ func (l *leader) planChange(request *protocol.AdminRequest) (storeset.RecordChan
 		if !nodesettings.HaveEqualValues(record.Settings, settings) {
 			return errSettingsChanged
 		}
+		if nodesettings.SetsNetwork(request) {
+			record.NetworkGeneration = record.RecoveryGeneration
+		}
 		return nil
 	}, nil
 }

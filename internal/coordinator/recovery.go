@@ -3,8 +3,11 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"ledgersync/internal/coordinator/networktip"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -16,30 +19,68 @@ var errColdStart = fmt.Errorf("%w: a cold start needs a target that is read afte
 type recoveryState struct {
 	// generation is that of the record at the start of the leadership, which has read nothing earlier.
 	generation uint64
+	// readings is nil until the leadership knows the network's passphrase. tips is its latest result.
+	readings *networktip.Readings
+	tips     []networktip.Reading
 	// target is the first one that the leadership has read from every source of trust. It is valid if hasTarget is true.
 	target    chain.Sequence
 	hasTarget bool
 }
 
-// updateRecovery reads the target of the record's recovery.
-func (l *leader) updateRecovery(now time.Time) error {
+// updateRecovery reads the target of the record's recovery, which is the highest tip of all sources of trust.
+// No timeout replaces the answer of an endpoint, since that may be the only one that does not lag.
+func (l *leader) updateRecovery() error {
 	r := &l.recovery
 	switch l.record.RecoveryGeneration {
 	case 0:
+		r.stopReadings()
 		return nil
 	case r.generation:
 	default:
 		return errColdStart
 	}
-	if r.hasTarget {
-		r.target = min(r.target, l.getRecoveryTarget()) // A tip of another chain is withdrawn.
+	if l.identity.Passphrase == "" {
 		return nil
 	}
-	if l.network == nil || l.tip.DescribeDoubt(now) == "" {
-		r.target = l.getRecoveryTarget()
-		r.hasTarget = true
+	if urls := l.listRecoveryEndpoints(); r.readings == nil || !slices.Equal(urls, r.readings.URLs) {
+		r.stopReadings()
+		readings, err := networktip.StartReadings(l.ctx, &l.background, l.relays, urls, l.identity.Passphrase, l.wakeStep)
+		if err != nil {
+			return &ConfigurationError{err}
+		}
+		r.readings = readings
 	}
+	r.tips = r.readings.List(l.prefix.Anchors.Check)
+	target := l.getRecoveryTarget()
+	for _, reading := range r.tips {
+		if reading.Err != nil {
+			r.hasTarget = false
+			return nil
+		}
+		target = max(target, l.findLastSyncable(reading.Tip.Ledger))
+	}
+	if !r.hasTarget || target < r.target { // A tip of another chain is withdrawn.
+		r.target = target
+	}
+	r.hasTarget = true
 	return nil
+}
+
+func (r *recoveryState) stopReadings() {
+	if r.readings != nil {
+		r.readings.Stop()
+	}
+	*r = recoveryState{generation: r.generation}
+}
+
+// listRecoveryEndpoints includes the configured endpoints, since the settings may be as old as the watermark until a command renews them.
+func (l *leader) listRecoveryEndpoints() []string {
+	urls := slices.Clone(l.record.Settings.NetworkURLs)
+	if l.record.NetworkGeneration != l.record.RecoveryGeneration {
+		urls = append(urls, l.options.NetworkURLs...)
+	}
+	slices.Sort(urls)
+	return slices.Compact(urls)
 }
 
 // getRecoveryTarget prefers the configured hashes to the saved anchors, so that a lower hash ends the recovery of a halted sync.
@@ -90,8 +131,8 @@ func (l *leader) checkRecovery(record *protocol.Record) error {
 // describeRecovery returns why the watermark is withheld, and what delays its progress.
 func (l *leader) describeRecovery(now time.Time) string {
 	cause := protocol.WithheldCause
-	if l.record.RecoveryGeneration != 0 && !l.recovery.hasTarget {
-		cause += ". Also, " + l.tip.DescribeDoubt(now)
+	if endpoints := l.describeAwaitedEndpoints(); endpoints != "" {
+		cause += ". Also, " + endpoints
 	}
 	if l.record.MinWatermark > l.getTarget() {
 		cause += fmt.Sprintf(". Also, a member has the watermark %d, which needs a source of trust that reaches it", l.record.MinWatermark)
@@ -103,4 +144,27 @@ func (l *leader) describeRecovery(now time.Time) string {
 		cause += ". Also, " + problems[0].Message
 	}
 	return cause
+}
+
+// describeAwaitedEndpoints names the endpoints that keep the recovery from ending, and the command that ends the wait. It may return "".
+func (l *leader) describeAwaitedEndpoints() string {
+	var causes []string
+	for _, reading := range l.recovery.tips {
+		isFollowed := slices.Contains(l.nodeSettings.NetworkURLs, reading.URL)
+		switch {
+		case reading.Err != nil:
+			causes = append(causes, fmt.Sprintf("it needs the tip of network %s (%v)", reading.Name, reading.Err))
+		case !isFollowed && l.findLastSyncable(reading.Tip.Ledger) > l.getTarget():
+			causes = append(causes, fmt.Sprintf("network %s has ledger %d, and is in the configuration of %s but not in the node's settings",
+				reading.Name, reading.Tip.Ledger, l.options.Name))
+		}
+	}
+	if len(causes) == 0 {
+		return ""
+	}
+	remedy := "run 'ledgersync settings set network=URL' with each endpoint that is current"
+	if l.options.isRunBySync() {
+		remedy = "restart sync with --network for each endpoint that is current"
+	}
+	return strings.Join(causes, "; ") + "; to end the wait, " + remedy
 }

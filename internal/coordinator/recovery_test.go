@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,6 +113,75 @@ func TestFollowingNodeOnRestoredDisksWaitsForATipThatItReadsAfterwards(t *testin
 		n.requireUnavailable(lateDuration, protocol.WithheldCause)
 		n.requireWatermark(advanceTo(testSegmentCount))
 	})
+}
+
+// startEndpoint returns a healthy endpoint at the end of the segment at index, and its URL. It fails every request while isDown is true.
+func (n *testNode) startEndpoint(index int, isDown *atomic.Bool) (*fakeEndpoint, string) {
+	endpoint := new(fakeEndpoint)
+	endpoint.serveHealth.Store(newHealthHandler(http.StatusOK, `{"result":{"status":"healthy"}}`))
+	endpoint.latest.Store(uint32(testSegmentSize.Range(index).Last))
+	return endpoint, n.startServer(func(writer http.ResponseWriter, request *http.Request) {
+		if isDown.Load() {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		endpoint.ServeHTTP(writer, request)
+	})
+}
+
+func TestRecoveryWaitsForEveryEndpointOfTheSettingsAndTheConfiguration(t *testing.T) {
+	oldWatermark, newWatermark := testSegmentSize.Range(testSegmentCount-1).Last, testSegmentSize.Range(testSegmentCount).Last
+	for name, test := range map[string]struct{ hasLagging, hasCurrent, isAbandoned bool }{
+		"restored settings have both endpoints":        {hasLagging: true, hasCurrent: true},
+		"restored settings have a replaced endpoint":   {hasLagging: true},
+		"restored settings have no endpoint":           {},
+		"command abandons an endpoint of the settings": {hasLagging: true, hasCurrent: true, isAbandoned: true},
+		"command abandons a configured endpoint":       {hasLagging: true, isAbandoned: true},
+	} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			n, stores := newTestNode(t, 2)
+			upload(listReceipts(0, testSegmentCount-1), stores...)
+			n.waitForWatermark(oldWatermark)
+			var isDown atomic.Bool
+			_, laggingURL := n.startEndpoint(testSegmentCount-1, new(atomic.Bool))
+			current, currentURL := n.startEndpoint(testSegmentCount-1, &isDown)
+			var restoredURLs []string
+			if test.hasLagging {
+				restoredURLs = append(restoredURLs, laggingURL)
+			}
+			if test.hasCurrent {
+				restoredURLs = append(restoredURLs, currentURL)
+			}
+			n.changeSettings(protocol.SettingsChange{NetworkURLs: restoredURLs})
+			time.Sleep(lateDuration)
+			n.restoreAllDisks(stores, func() {
+				n.changeSettings(protocol.SettingsChange{NetworkURLs: []string{currentURL}})
+				current.latest.Store(uint32(newWatermark))
+				upload(listReceipts(testSegmentCount, testSegmentCount), stores...)
+				n.waitForWatermark(newWatermark)
+				isDown.Store(true)
+				if !test.hasCurrent {
+					n.options.NetworkURLs = []string{currentURL}
+				}
+			})
+			n.requireUnavailable(time.Minute, "it needs the tip of network "+currentURL)
+			require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
+			n.requireUnavailable(lateDuration, "settings set network=URL")
+			if test.isAbandoned {
+				require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{NetworkURLs: []string{laggingURL}}}))
+				n.requireWatermark(oldWatermark)
+				return
+			}
+			isDown.Store(false)
+			if !test.hasCurrent {
+				n.requireUnavailable(lateDuration, "not in the node's settings")
+				require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{NetworkURLs: []string{currentURL}}}))
+			}
+			n.requireUnavailable(lateDuration, protocol.WithheldCause)
+			upload(listReceipts(testSegmentCount, testSegmentCount), stores...)
+			n.requireWatermark(newWatermark)
+		})
+	}
 }
 
 // startNodeWithCoordinatorQuorum returns a node at the watermark 63 whose coordinators have two of the three votes.

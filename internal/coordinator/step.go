@@ -33,7 +33,7 @@ func (l *leader) step(now time.Time) error {
 	if err := l.updateRecord(); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.updateNodeSettings(), l.updateTip(now), l.updateIdentity(), l.updatePrefix(now), l.updateRecovery(now)); err != nil {
+	if err := cmp.Or(l.updateNodeSettings(), l.updateTip(now), l.updateIdentity(), l.updatePrefix(now), l.updateRecovery()); err != nil {
 		return err
 	}
 	l.stores.UpdateMembers(now, l.nodeSettings.StoreTimeout)

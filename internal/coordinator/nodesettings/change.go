@@ -69,6 +69,14 @@ func Change(
 	return settings, cmp.Or(err, CheckSize(&settings, &previous))
 }
 
+// SetsNetwork reports whether request states all network endpoints of the node.
+func SetsNetwork(request *protocol.AdminRequest) bool {
+	if change := request.ChangeSettings; change != nil {
+		return change.RemoveNetwork || len(change.NetworkURLs) > 0
+	}
+	return request.ApplySettings != nil
+}
+
 // CheckSize returns an error if settings exceeds MaxSizeBytes and has longer sources than
 // previous. An earlier release stored larger settings, which can still be used and reduced.
 func CheckSize(settings, previous *protocol.NodeSettings) error {

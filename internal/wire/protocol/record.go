@@ -22,6 +22,8 @@ type Record struct {
 	// RecoveryGeneration, unless it is 0, is that of a cold start that may have missed a higher watermark.
 	// The leader clears it once Watermark has reached a target that it has read since.
 	RecoveryGeneration uint64 `json:",omitempty"`
+	// NetworkGeneration is the RecoveryGeneration during which a command last set the network endpoints.
+	NetworkGeneration uint64 `json:",omitempty"`
 	// MinWatermark is a watermark that an earlier generation may have reported.
 	MinWatermark chain.Sequence `json:",omitempty"`
 	// HasFollowedNetwork is true once the node has reached the tip of a network.
