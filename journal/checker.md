@@ -97,6 +97,7 @@ The first failures were errors of the scan or its clients:
 
 - A descending cursor at the start of ledger 2 is a 410, as in Horizon.
 - An asset's contract has no holders before it is deployed, although the asset has.
+- An asset that only contracts hold has no trust line, so the scan took its contract for a token's. It now reads the instance's executable.
 - A token stores `Balance(G...)` entries too. Only a contract's entry in an asset's contract is a balance of state.
 - The 404 of an account has no `Latest-Ledger`. It now bounds the watermark by the account's last creation.
 

@@ -37,8 +37,8 @@ type scannedLedger struct {
 	records      map[RecordList][]Record
 	writes       []balanceWrite
 	tokenChanges []tokenChange
-	// createdContracts has the addresses whose instance the ledger creates.
-	createdContracts []string
+	// deployedAssetContracts has the contracts of assets whose instance the ledger creates.
+	deployedAssetContracts []string
 	// movedAssets has the assets whose contract has an event in the ledger.
 	movedAssets []string
 }
@@ -178,8 +178,8 @@ func (s *ledgerScanner) addChanges(ledger *scannedLedger, changes xdr.LedgerEntr
 	for _, change := range changes {
 		if entry, isPresent := change.GetLedgerEntry(); isPresent {
 			writes = listBalances(&entry.Data)
-			if data := entry.Data.ContractData; change.Created != nil && data != nil && data.Val.Instance != nil {
-				ledger.createdContracts = append(ledger.createdContracts, formatHolder(xdr.ScVal{Address: &data.Contract}))
+			if data := entry.Data.ContractData; change.Created != nil && isAssetInstance(data) {
+				ledger.deployedAssetContracts = append(ledger.deployedAssetContracts, formatHolder(xdr.ScVal{Address: &data.Contract}))
 			}
 		}
 		for _, write := range writes {
@@ -192,6 +192,14 @@ func (s *ledgerScanner) addChanges(ledger *scannedLedger, changes xdr.LedgerEntr
 			}
 		}
 	}
+}
+
+// isAssetInstance accepts a nil data.
+func isAssetInstance(data *xdr.ContractDataEntry) bool {
+	if data == nil || data.Val.Instance == nil {
+		return false
+	}
+	return data.Val.Instance.Executable.Type == xdr.ContractExecutableTypeContractExecutableStellarAsset
 }
 
 func formatAsset(asset xdr.Asset) string {

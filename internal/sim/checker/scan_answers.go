@@ -132,9 +132,10 @@ func (s *chainScan) deriveReport(report Report) *Report {
 		}
 	case report.Kind == kindHolders && strings.Contains(subject, ":"):
 		report.Rows = s.findHolders(subject, report.Last)
-	case report.Kind == kindHolders && s.assetsByContract[subject] != "" && s.isDeployed(subject, report.Last): // with the default kinds
-		for holder, balance := range s.findHolders(s.assetsByContract[subject], report.Last) {
-			if holder[0] == 'G' || holder[0] == 'C' {
+	case report.Kind == kindHolders && s.isAssetContract(subject, report.Last): // The default kinds are contracts and trust lines.
+		report.Rows = findBalances(s.writesByAsset[subject], report.Last, getWrittenHolder)
+		for holder, balance := range findBalances(s.writesByAsset[s.assetsByContract[subject]], report.Last, getWrittenHolder) {
+			if holder[0] == 'G' {
 				report.addRow(holder, balance)
 			}
 		}
@@ -144,9 +145,10 @@ func (s *chainScan) deriveReport(report Report) *Report {
 	return &report
 }
 
-func (s *chainScan) isDeployed(contract string, last chain.Sequence) bool {
+// isAssetContract reports whether contract is that of an asset, and was deployed by the ledger last.
+func (s *chainScan) isAssetContract(contract string, last chain.Sequence) bool {
 	return slices.ContainsFunc(s.ledgers[:last+1], func(ledger *scannedLedger) bool {
-		return ledger != nil && slices.Contains(ledger.createdContracts, contract)
+		return ledger != nil && slices.Contains(ledger.deployedAssetContracts, contract)
 	})
 }
 
