@@ -67,8 +67,16 @@ whatever it had reported in between. To prevent that, every reboot would have to
 
 A settled halt does not end the wait. A halt can follow from `transient_timeout`, and a timeout would then decide a watermark. The operator can configure a lower trusted hash instead.
 
-One more case is suspected, and was not run. A cold start can form a group without a write on the earlier voters, if they are declared lost or cannot write. Should such a voter return with its original disk after
-every later disk was emptied, it passes for proof. The manual says to empty it first.
+### A superseded original
+
+A tester showed a second known issue: a member runs on another directory, and later returns to its untouched original while every later disk is gone. The file is the one that the member wrote, but not its last.
+If all members return to their originals, no byte and no metadata differs from a restart. If the coordinators are empty, none differs from `coordinators_alone_commit_record.py`, which requires an answer without a worker.
+Only the tip rule at every cold start would prevent it. So a replaced directory must be emptied.
+
+### Mount namespaces
+
+A systemd unit or a container gets a new mount ID at each start, so a following node withholds its watermark after those restarts too. That costs seconds, unless an endpoint is down.
+Comparing only the boot and the device would end that, but a snapshot that is attached under the same device would then lower the watermark. The wait was kept, as a known issue.
 
 ### Not designed out
 
@@ -107,8 +115,13 @@ Those are measured, four starts each, alternating between the builds on a busy m
 
 - **A voter that was declared stopped was put among the lost members.** The round then did not wait for its successor, and removed it if its seal came last. A repeated test found that.
 - **The removal of a store beside restored disks only withheld the watermark.** The node then stayed below its replicas for good, since the old record lacks the replacement. That removal now waits for `--unsafe` or a newer record.
+- **Format 3 counted as an unfinished sync,** since it has no `HasFollowedNetwork`. Every existing copy then passed for an original. With a network it now counts as following. Copies of an unfinished sync without one, and of formats 1 and 2, are still not recognized.
+- **Only the last voters counted as displaced.** An outdated record has other voters than the cut-off side. If a later record may exist, any two members now count.
+- **An empty disk always counted as a loss.** A rival cold start then doubted voters that had just been installed, and withheld an intact sync in 3 of 20 starts. A process that has not restarted has lost nothing.
 - **The leader judged by its adopted record,** which can end the recovery one step before the reported watermark rises. Found by reading. The record of the linearizable read decides.
 
 ## Checks
 
-With the fixes removed, the simulator's new kinds fail 36 (`old-disks`), 12 (`only-store`) and 30 (`new-hosts`) of 40 seeds each, the first two with a lower watermark. With them, none fails.
+With the fixes removed, the simulator's new kinds fail 36 (`old-disks`), 12 (`only-store`) and 30 (`new-hosts`) of 40 seeds each, the first two with a lower watermark. With them, none of 100 fails.
+
+Seeds 700001 to 702000 of each of `members`, `rollback`, `lost-member` and `zone-absence` passed, 8,000 runs in all. The first 1,250 ran on the first version of the guard, and none had the tester's corrections above.

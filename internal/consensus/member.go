@@ -327,5 +327,5 @@ func (m *Member) DeclareLost(name string, isUnsafe bool) (err error) {
 func (m *Member) HasSuccessor(name string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return len(findDisplacedVoters(m.machine.listReports(), name)) > 0
+	return len(findDisplaced(m.machine.listReports(), name)) > 0
 }

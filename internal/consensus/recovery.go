@@ -51,36 +51,38 @@ func (r *round) provesNewestState() bool {
 	}
 	// An unfinished sync would have no watermark until its end, so it accepts weaker evidence.
 	if !newest.Record.HasFollowedNetwork {
-		return r.roster.excludesLaterState(r.sealed, ContinuityFile)
+		return excludesLaterState(r.sealed, ContinuityFile)
 	}
-	return r.hasHeardEveryMember() && r.roster.excludesLaterState(r.sealed, ContinuityMount)
+	return r.hasHeardEveryMember() && excludesLaterState(r.sealed, ContinuityMount)
 }
 
 // excludesLaterState reports whether any later commit would have reached one of the reported disks with at least the continuity minimum.
-func (r *roster) excludesLaterState(reports []report, minimum Continuity) bool {
+func excludesLaterState(reports []report, minimum Continuity) bool {
 	newest := findNewest(reports)
 	isDoubtful := func(key memberKey) bool {
 		heard := findReport(reports, key)
 		return heard == nil || heard.continuity < minimum
 	}
-	// The next commit needs a quorum of these voters.
-	if !newest.hasMajority(func(voter Node) bool { return isDoubtful(voter.memberKey) }) {
+	// The next commit needs a quorum of these voters. One that has not restarted has lost nothing, even if it has yet to write.
+	if !newest.hasMajority(func(voter Node) bool {
+		return isDoubtful(voter.memberKey) && !slices.ContainsFunc(reports, func(heard report) bool { return heard.ProcessID == voter.ProcessID })
+	}) {
 		return true
 	}
 	// A store saves each watermark before it is reported, and the name of each further store before that joins.
-	return !slices.ContainsFunc(r.listStoreKeys(newest), isDoubtful)
+	return !slices.ContainsFunc(listStoreKeys(newest.Record.Stores), isDoubtful)
 }
 
 // hasHeardEveryMember counts the members that were forgotten or declared lost as well.
 func (r *round) hasHeardEveryMember() bool {
 	isUnheard := func(key memberKey) bool { return findReport(r.sealed, key) == nil }
 	return countCoordinators(r.sealed) >= len(r.roster.coordinatorAddresses) &&
-		!slices.ContainsFunc(r.roster.listStoreKeys(findNewest(r.sealed)), isUnheard)
+		!slices.ContainsFunc(listStoreKeys(r.roster.listStores(findNewest(r.sealed))), isUnheard)
 }
 
 // listStoreKeys returns the stores that are members, including the forgotten ones.
-func (r *roster) listStoreKeys(newest *State) (keys []memberKey) {
-	for _, store := range r.listStores(newest) {
+func listStoreKeys(stores []protocol.StoreMember) (keys []memberKey) {
+	for _, store := range stores {
 		if store.State != protocol.MemberRemoved {
 			keys = append(keys, memberKey{RoleStore, store.Name})
 		}

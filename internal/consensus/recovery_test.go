@@ -20,10 +20,15 @@ func newRestartRound(hasFollowedNetwork bool, continuities [4]Continuity) *round
 	state.Record.Watermark.Ledger = 5
 	for index, key := range []memberKey{{RoleStore, "s0"}, {RoleStore, "s1"}, {RoleStore, "s2"}, {RoleCoordinator, "c0"}} {
 		node := Node{Process{memberKey: key, Address: key.Name, ProcessID: uint64(index + 1)}, uint64(index + 1)}
-		r.sealed = append(r.sealed, report{Node: node, state: state, isWritable: true, continuity: continuities[index]})
 		if key.Role == RoleStore {
 			state.Voters = append(state.Voters, node)
+			member := protocol.Member{Name: key.Name, Address: node.Address}
+			state.Record.Stores = append(state.Record.Stores, protocol.StoreMember{Member: member, State: protocol.MemberActive})
+		} else {
+			state.Coordinators = []protocol.Member{{Name: key.Name, Address: node.Address}}
 		}
+		node.ProcessID += 100
+		r.sealed = append(r.sealed, report{Node: node, state: state, isWritable: true, continuity: continuities[index]})
 	}
 	return r
 }
@@ -103,4 +108,29 @@ func TestStoreThatMissedAColdStartContributesItsWatermark(t *testing.T) {
 		require.NoError(c.t, err)
 		require.EqualValues(c.t, 9, record.MinWatermark)
 	})
+}
+
+func TestAnyTwoSuccessorsNeedConsentIfTheVotersMayBeOutdated(t *testing.T) {
+	for continuity, isRefused := range map[Continuity]bool{ContinuityNone: true, ContinuityMount: false} {
+		r := newRestartRound(false, [4]Continuity{ContinuityMount, continuity, ContinuityNone, ContinuityNone})
+		r.sealed[2].Address = "other-2"
+		r.sealed[3].Address = "other-3"
+		require.Equal(t, isRefused, r.roster.checkReports(r.sealed) != nil, "continuity %d", continuity)
+	}
+}
+
+func TestRivalColdStartTrustsNewVotersThatHaveYetToWrite(t *testing.T) {
+	r := newRestartRound(false, [4]Continuity{ContinuityMount, ContinuityNone, ContinuityNone, ContinuityMount})
+	for index, voter := range r.sealed[0].state.Voters {
+		r.sealed[index].ProcessID = voter.ProcessID
+	}
+	require.False(t, r.buildState("").Record.IsWatermarkWithheld())
+}
+
+func TestEmptyStoreThatOnlyTheConfigurationNamesWithholdsNothing(t *testing.T) {
+	r := newRestartRound(false, [4]Continuity{ContinuityMount, ContinuityNone, ContinuityNone, ContinuityNone})
+	state := r.sealed[0].state
+	state.Record.Stores = state.Record.Stores[:1]
+	state.Voters[1].Role, state.Voters[2].Role = RoleCoordinator, RoleCoordinator
+	require.True(t, excludesLaterState(r.sealed, ContinuityFile))
 }

@@ -18,8 +18,8 @@ type roster struct {
 	lost []memberKey
 	// isUnsafe is true if the operator has also stated that the lost members no longer run.
 	isUnsafe bool
-	// stopped holds the raft IDs of the displaced voters that the operator has declared stopped. Its array is never modified.
-	stopped []uint64
+	// stopped holds the displaced processes that the operator has declared stopped. Its array is never modified.
+	stopped []Process
 	// isSupervised is Options.IsSupervised.
 	isSupervised bool
 }
@@ -41,55 +41,11 @@ func (r *roster) checkReports(reports []report) error {
 // checkRemainingDisks returns an error if a member is left out although the others' disks may lack later commands and members.
 func (r *roster) checkRemainingDisks(reports []report) error {
 	gone := r.listUnheard(reports)
-	if r.isUnsafe || len(gone) == 0 || r.excludesLaterState(reports, ContinuityFile) {
+	if r.isUnsafe || len(gone) == 0 || excludesLaterState(reports, ContinuityFile) {
 		return nil
 	}
 	return fmt.Errorf("too many of the running members have empty or restored disks, so the newest record may be only on %s, or on a store "+
 		"that was added later. Start that member, or repeat 'ledgersync member remove --lost' with --unsafe", joinMembers(gone))
-}
-
-// listDisplacedVoters returns the last voters whose names are heard from another address, without the disk of that voter.
-// Sealing the successor does not end the voter's raft node, which may only be cut off.
-func listDisplacedVoters(reports []report) (displaced []Node) {
-	newest := findNewest(reports)
-	for _, voter := range slices.Concat(newest.Voters, newest.PreviousVoters) {
-		heard := findReport(reports, voter.memberKey)
-		if heard == nil || heard.Address == voter.Address || hasNode(displaced, voter.RaftID) {
-			continue
-		}
-		hasDiskOfVoter := heard.continuity > ContinuityNone && slices.ContainsFunc(slices.Concat(heard.state.Voters, heard.state.PreviousVoters),
-			func(listed Node) bool { return listed.ProcessID == voter.ProcessID })
-		if !hasDiskOfVoter {
-			displaced = append(displaced, voter)
-		}
-	}
-	return displaced
-}
-
-func findDisplacedVoters(reports []report, name string) []Node {
-	return slices.DeleteFunc(listDisplacedVoters(reports), func(voter Node) bool { return voter.Name != name })
-}
-
-// checkSuccessors returns an error if the displaced and the lost voters may still be a quorum.
-func (r *roster) checkSuccessors(reports []report) error {
-	displaced := listDisplacedVoters(reports)
-	isUndeclared := func(voter Node) bool { return !slices.Contains(r.stopped, voter.RaftID) }
-	if r.isSupervised || !slices.ContainsFunc(displaced, isUndeclared) {
-		return nil
-	}
-	if !findNewest(reports).hasMajority(func(voter Node) bool {
-		return hasNode(displaced, voter.RaftID) || findReport(reports, voter.memberKey) == nil
-	}) {
-		return nil
-	}
-	var former, names []string
-	for _, voter := range displaced {
-		former = append(former, fmt.Sprintf("%s at %s", voter.memberKey, voter.Address))
-		names = append(names, voter.Name)
-	}
-	return fmt.Errorf("processes with other addresses and empty or copied disks have taken the names of voters (%s), which may still "+
-		"run with a majority of the votes, and report another watermark. Make sure that those are stopped, and run "+
-		"'ledgersync member remove --lost --unsafe %s'", strings.Join(former, ", "), strings.Join(names, " "))
 }
 
 // checkOneNode returns an error unless the reports come from distinct members of one node.
@@ -210,9 +166,9 @@ func countCoordinators(reports []report) (count int) {
 // declareLost returns a roster in which the absent members with the given name, or coordinators with that address, are lost.
 // If another process has taken the name, only the former one is declared stopped, and the member is still awaited.
 func (r *roster) declareLost(reports []report, name string, isUnsafe bool) (roster, error) {
-	if stopped := findDisplacedVoters(reports, name); isUnsafe && len(stopped) > 0 {
+	if stopped := findDisplaced(reports, name); isUnsafe && len(stopped) > 0 {
 		next := *r
-		next.stopped = slices.Concat(r.stopped, listRaftIDs(stopped))
+		next.stopped = slices.Concat(r.stopped, stopped)
 		return next, nil
 	}
 	absent := slices.Concat(r.listUnheard(reports), r.listMissingCoordinators(reports))

@@ -248,6 +248,9 @@ func TestLossOfAMajorityNeedsTheOperatorsConsent(t *testing.T) {
 			require.NoError(t, err)
 		}
 		n.changeSettings(protocol.SettingsChange{Replicas: 1})
+		record := stores[0].getRecord() // The new generation has written it, since it has that command.
+		require.Equal(t, 1, record.Settings.Replicas)
+		require.EqualValues(t, 127, record.Watermark.Ledger)
 		n.requireRecovery(stores[0])
 	})
 }

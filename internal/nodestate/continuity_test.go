@@ -1,6 +1,8 @@
 package nodestate
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"testing"
@@ -60,6 +62,19 @@ func testCopyOfADirectoryHasNoContinuity(t *testing.T) {
 	require.NoError(t, os.CopyFS(original, os.DirFS(renamed)))
 	require.NoError(t, openWithContinuity(t, vfs.OS{}, original, consensus.ContinuityNone).SaveCommitted(1))
 	openWithContinuity(t, vfs.OS{}, original, consensus.ContinuityNone)
+}
+
+func TestRecordOfFormat3CountsAsFollowingIfItHasANetwork(t *testing.T) {
+	for urls, expected := range map[string]bool{`["http://network"]`: true, `[]`: false} {
+		payload := `{"FormatVersion":3,"WriteCount":1,"Consensus":{"Record":{"Settings":{"NetworkURLs":` + urls + `}}}}`
+		slot := append(binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(len(payload))), payload...)
+		binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[4:], castagnoli))
+		fileSystem := memfs.New()
+		require.NoError(t, writeSlots(fileSystem, "/"+RecordFileName, slot, 1))
+		snapshot, _, err := Read(fileSystem, "/")
+		require.NoError(t, err)
+		require.Equal(t, expected, snapshot.Consensus.Record.HasFollowedNetwork)
+	}
 }
 
 // overwrittenFS reports each file as changed a minute from now.

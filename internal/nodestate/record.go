@@ -79,6 +79,10 @@ func readRecord(fileSystem vfs.FS, directory string) (newest Snapshot, _ error) 
 		if err != nil {
 			return Snapshot{}, fmt.Errorf("%s: %w", filepath.Join(directory, RecordFileName), err)
 		}
+		// Format 3 shows neither whether the node has reached a tip nor whether the file is a copy, so the stricter rule applies.
+		if record := &decoded.Consensus.Record; decoded.FormatVersion == MinFormatVersion {
+			record.HasFollowedNetwork = len(record.Settings.NetworkURLs) > 0
+		}
 		if decoded.WriteCount > newest.WriteCount {
 			newest = decoded.Snapshot
 		}

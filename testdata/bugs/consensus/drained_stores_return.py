@@ -17,10 +17,13 @@ def main():
     for name in ("s0", "s1"):  # They were a majority of the voters.
         require(wait_until(lambda: cluster.remove_lost_member(name, "--unsafe"), 20, 1), f"{name} is removed")
     cluster.stores = ["s2"]
-    if check_watermark_fall(cluster, watermark, "s2", 10):  # They may have reported more, so no status is right too.
+    # They may have reported more, so s2 must first reach the tip, which it cannot with two replicas.
+    require(wait_until(lambda: cluster.run_admin("settings", "set", "replicas=1").returncode == 0, 20, 1), "replicas is lowered")
+    if require(cluster.wait_for_status(lambda status: True, 30), "the node reports without s0 and s1")["watermark"] < watermark:
         return True
     for name in ("s3", "s4"):
         cluster.add_store(name)
+    require(wait_until(lambda: cluster.run_admin("settings", "set", "replicas=2").returncode == 0, 20, 1), "replicas is raised")
     cluster.require_synced()
     watermark = advance_watermark(cluster, 0)
     cluster.kill()
