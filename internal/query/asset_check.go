@@ -2,7 +2,10 @@ package query
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -11,9 +14,20 @@ import (
 
 // A mistyped asset names another one, whose empty answer looks valid.
 
+// hasEntryExisted reports whether the entry has existed by ledger asOf. No hash covers an entry that one ledger
+// both creates and removes, so that counts as absent unless hasProvenLifetime.
 func (h *Handler) hasEntryExisted(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (bool, error) {
 	version, err := h.findVersion(ctx, ledgerKey, asOf)
+	for err == nil && version.Ledger != 0 && version.Entry == nil && !hasProvenLifetime(ledgerKey) {
+		version, err = h.findVersion(ctx, ledgerKey, version.Ledger-1)
+	}
 	return version.Ledger != 0, err
+}
+
+// hasProvenLifetime reports whether envelopes and results state each removal of the entry with ledgerKey.
+// Such an entry can have true movements within one ledger, which statements show.
+func hasProvenLifetime(ledgerKey []byte) bool {
+	return ledgerview.IsBalanceKey(ledgerKey) || xdr.LedgerEntryType(binary.BigEndian.Uint32(ledgerKey)) == xdr.LedgerEntryTypeClaimableBalance
 }
 
 // requirePastEntry returns an error, which calls the entry name, unless ledgerKey has existed at some ledger up to the watermark.

@@ -64,7 +64,8 @@ func (h *Handler) findEntry(ctx context.Context, ledgerKey []byte, asOf chain.Se
 	return version.Entry, err
 }
 
-// entryVersion is the result of the newest change of an entry. Its Ledger is 0 if the entry has never existed.
+// entryVersion is the result of the newest change of an entry. Its Ledger is 0 if no ledger has changed the entry.
+// A removal is evidence that the entry has existed only if hasProvenLifetime.
 type entryVersion = reader.EntryVersion
 
 func (h *Handler) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (entryVersion, error) {

@@ -106,7 +106,7 @@ func (d differences) addChange(change *ledgerview.Change) error {
 // Before protocol 8 that holds only for the fee.
 func (c *checker) checkBalances(transaction *movement.Transaction) error {
 	isExact := func(stage ledgerview.Stage) bool {
-		return stage == ledgerview.StageFee || c.version >= versionWithExactBalances
+		return stage == ledgerview.StageFee || c.version >= VersionWithExactBalances
 	}
 	clear(c.differences)
 	for index := range transaction.Changes {

@@ -19,8 +19,8 @@ import (
 
 // The first protocol versions with each rule.
 const (
-	// versionWithExactBalances is the first in which operations neither create nor destroy lumens.
-	versionWithExactBalances = 8
+	// VersionWithExactBalances is the first in which operations neither create nor destroy lumens.
+	VersionWithExactBalances = 8
 	// versionWithSponsors is the first with sponsorships and claimable balances.
 	versionWithSponsors = 14
 	// versionWithNetFeeBumps is the first in which feeCharged of a fee bump reflects its refund.

@@ -25,7 +25,7 @@ func (c *checker) checkFee(transaction *movement.Transaction) error {
 		switch current := &transaction.Movements[index]; {
 		case current.Type == movement.TypeFee:
 			fee = current.Amount
-		case current.Type != movement.TypeFeeRefund || c.version < versionWithExactBalances:
+		case current.Type != movement.TypeFeeRefund || c.version < VersionWithExactBalances:
 		case current.Stage != refundStage || !isExempt && current.To != movement.NewMuxedAddress(transaction.Envelope.FeeAccount()):
 			return fmt.Errorf("its meta refunds %d stroops to %s, which is not the fee account or not at the stage of protocol %d", current.Amount, current.To, c.version)
 		case current.Amount > resourceFee-refund:

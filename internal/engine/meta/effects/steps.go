@@ -25,7 +25,7 @@ func (c *checker) checkSteps(transaction *movement.Transaction) error {
 			}
 		}
 	}
-	if c.version < versionWithExactBalances || !transaction.Result.Successful() {
+	if c.version < VersionWithExactBalances || !transaction.Result.Successful() {
 		return nil
 	}
 	operations, remaining := transaction.Envelope.Operations(), transaction.Changes
@@ -60,7 +60,7 @@ func (c *checker) checkOutsideOperations(transaction *movement.Transaction, chan
 	switch {
 	case change.GetEntryType() != xdr.LedgerEntryTypeAccount:
 		return newImpossibleError(change)
-	case c.version < versionWithExactBalances:
+	case c.version < VersionWithExactBalances:
 		return nil
 	case change.IsCreation || change.After == nil:
 		return newImpossibleError(change)
@@ -116,8 +116,9 @@ func (o *operation) checkChanges() error {
 	return cmp.Or(o.checkPools(), o.followNewLines())
 }
 
-// checkFootprint requires that a Soroban operation changes only TTLs and the entries of its read-write footprint. Such operations
-// follow all classic ones, and replies take only balances from their changes, so nothing else of a value needs a proof.
+// checkFootprint requires that a Soroban operation changes only TTLs and the entries of its read-write footprint, and removes no
+// account or trust line. Such operations follow all classic ones, so the state after the ledger proves each creation of those.
+// Replies take only balances from their changes, so nothing else of a value needs a proof.
 func (o *operation) checkFootprint() error {
 	o.writableKeys = o.writableKeys[:0]
 	addKey := func(key []byte) { o.writableKeys = append(o.writableKeys, key) }
@@ -128,6 +129,9 @@ func (o *operation) checkFootprint() error {
 		change := &o.changes[index]
 		isOwn := func(key []byte) bool { return bytes.Equal(key, change.Key) }
 		if change.GetEntryType() != xdr.LedgerEntryTypeTtl && !slices.ContainsFunc(o.writableKeys, isOwn) {
+			return newImpossibleError(change)
+		}
+		if change.After == nil && ledgerview.IsBalanceKey(change.Key) {
 			return newImpossibleError(change)
 		}
 	}
