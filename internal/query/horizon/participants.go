@@ -122,7 +122,7 @@ func (t *parsedTransaction) findSponsors() error {
 	var decidingKey []byte
 	for changeIndex := range t.whole.Changes {
 		change := &t.whole.Changes[changeIndex]
-		if change.Stage != ledgerview.StageOperation {
+		if change.Stage != ledgerview.StageOperation || !t.canHaveNewSponsor(change) {
 			continue
 		}
 		if _, isFound := t.sponsors[change.OperationIndex]; isFound && bytes.Compare(decidingKey, change.Key) <= 0 {
@@ -144,10 +144,21 @@ func (t *parsedTransaction) findSponsors() error {
 	return nil
 }
 
+// canHaveNewSponsor reports whether the envelope lets an operation's change set a sponsor. Before protocol 14 no envelope
+// opens a sponsorship, and nothing proves the sponsors in the meta.
+func (t *parsedTransaction) canHaveNewSponsor(change *ledgerview.Change) bool {
+	owner, hasOwner := ledgerview.GetOwner(change.Key)
+	if !hasOwner {
+		return change.GetEntryType() == xdr.LedgerEntryTypeClaimableBalance
+	}
+	_, isOpen := t.whole.FindOpenSponsor(change.OperationIndex, owner)
+	return isOpen
+}
+
 // findNewSponsor returns the sponsor of the entry that change creates, or the new sponsor of the signer that its operation sets, or nil.
 func (t *parsedTransaction) findNewSponsor(change *ledgerview.Change) (*xdr.AccountId, error) {
 	var before, after xdr.LedgerEntry
-	if change.IsCreation && change.GetEntryType() <= xdr.LedgerEntryTypeClaimableBalance {
+	if change.IsCreation {
 		err := after.UnmarshalBinary(change.After)
 		return after.SponsoringID(), err
 	}
