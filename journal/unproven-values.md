@@ -41,11 +41,25 @@ segment must be able to index. The builder now hashes envelopes itself, and give
 The rules follow stellar-core's source. They refuse none of the 13,310 recorded ledgers, and no transaction of its test scripts for protocols 1 to 19.
 An offer's sponsor is checked only at its creation, because the public network once gave an offer a sponsor without an operation.
 
+## Entries that exist only within a ledger
+
+A tester then had two calls create and remove an absent trust line. The induction did not cover calls, whose footprint allows a change but requires none.
+
+| Option | Result |
+|---|---|
+| Readers skip every entry that one ledger creates and removes | Rejected by reading. An account or a trust line can truly be created, paid and removed in one ledger, and its statement needs those rows |
+| `findVersion` skips a removal that follows no value | Written, and withdrawn. An evicted entry that one ledger restores and removes has that form too, and would have been served as archived |
+| The prover refuses a call that removes an account or a trust line, and `hasEntryExisted` skips other such entries (chosen) | No call can remove either, so true meta passes. Only that function takes a removal of another entry as evidence |
+
+The price is that a false trust line or account which an earlier version has stitched stays.
+
 ## Tests
 
 `TestAcceptedForgeriesChangeNoReply` edits the histories of entries at random, keeps what the prover accepts, and compares two nodes. A seed has about 2,300 forgeries
 and 2,600 requests; `-forgery-seeds` runs more. The generator's chains were too sparse for it: a forgery needs several operations on one entry in one ledger.
 A second chain therefore has two holders, with sponsorships, signers and revocations.
+All of those chains were at protocol 19 or later, and the forger drew only keys that the chain writes, so it missed three bugs. It now also draws absent keys of footprints,
+and has chains at protocols 4 and 13. With the default seed, it fails without any one of their four fixes.
 
 Its strength was measured by disabling one rule at a time. It noticed the loss of the rules for sponsors, a set signer, authorization, a new line's authorization,
 a payment to oneself and the outcomes in the index. It missed five that need matching edits or show rarely: other signers, a pool's assets, redemptions, repeated writes and
@@ -76,12 +90,10 @@ return values. One of the two calls extends a TTL and pays its rent, and the con
 state, so the same header, but other refunds. No function of hashed data tells them apart without executing the contract. The sum is proven.
 The random forger found this in 2 of 10 seeds, and now leaves exactly that value out. `sources/forged_refunds_at_protocol_20.py` shows it.
 
-**Balances before protocol 8, with `--engine meta`.** Defects of stellar-core then created and destroyed lumens, depending on what its caches held. The true amounts are a
-function of the state and the envelopes, but computing it is executing the ledger. The default engine does that. Making `meta` do it too would make it fetch the
-transactions files and depend on the code that its users chose to avoid; that was not tried. `sources/forged_balances_before_protocol_8.py` shows it.
+**Changes before protocol 8 in a ledger that cannot be executed.** Only execution determines them, and [both engines now execute those ledgers](early-protocols-from-meta.md).
+The source's meta remains where execution diverges, and in a ledger that upgrades from below 8 directly to 20 or more. No public network has such a ledger.
 
-Three narrower cases are known from reading, and have no script:
+Two narrower cases are known from reading, and have no script:
 
 - At protocol 23, an outdated restored balance gives a contract's statement an `adjustment`. Its amount is proven, but not which call of that ledger has it.
 - A source can omit the removal of a used one-time signer. If the same ledger adds that signer again with the same sponsor, the operation loses its `sponsor`.
-- Two calls that can write a missing contract instance could be said to create and remove it. The contract's statement is then empty instead of "not found".

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/segment/segmenttest"
 )
 
@@ -157,6 +159,44 @@ func (f *randomForger) forgeEntry() []byte {
 	}
 	f.putHistory(history)
 	return history.key
+}
+
+// listAbsentKeys returns the keys that the calls of ledger can write, and that f.ledger does not write.
+func (f *randomForger) listAbsentKeys(ledger *chain.Ledger, networkID chain.Hash) (keys [][]byte) {
+	transactions, err := ledgerview.GetTransactions(ledger, networkID)
+	require.NoError(f.t, err)
+	writes := f.listWrites()
+	for _, transaction := range transactions {
+		require.NoError(f.t, ledgerview.VisitWritableKeys(transaction.Envelope, func(key []byte) {
+			isWritten := slices.ContainsFunc(writes, func(write ledgermeta.Change) bool { return bytes.Equal(write.Key, key) })
+			if transaction.IsSuccessful() && !isWritten {
+				keys = append(keys, key)
+			}
+		}))
+	}
+	return keys
+}
+
+// forgeTransientEntry has one list create an empty entry with key, and a later one remove it.
+func (f *randomForger) forgeTransientEntry(key []byte) {
+	var decoded xdr.LedgerKey
+	require.NoError(f.t, decoded.UnmarshalBinary(key))
+	data := xdr.LedgerEntryData{Type: decoded.Type}
+	switch account, line, stored := decoded.Account, decoded.TrustLine, decoded.ContractData; {
+	case account != nil:
+		data.Account = &xdr.AccountEntry{AccountId: account.AccountId}
+	case line != nil:
+		data.TrustLine = &xdr.TrustLineEntry{AccountId: line.AccountId, Asset: line.Asset, Limit: 1}
+	case stored != nil:
+		data.ContractData = &xdr.ContractDataEntry{
+			Contract: stored.Contract, Key: stored.Key, Durability: stored.Durability, Val: xdr.ScVal{Type: xdr.ScValTypeScvVoid},
+		}
+	default:
+		data.ContractCode = &xdr.ContractCodeEntry{Hash: decoded.ContractCode.Hash}
+	}
+	history, first := f.takeHistory(key), f.random.IntN(len(f.lists))
+	history.writes = []entryWrite{{first, segmenttest.Encode(f.t, xdr.LedgerEntry{Data: data})}, {f.pickList(first, len(f.lists)-1), nil}}
+	f.putHistory(history)
 }
 
 // pickList returns an index from first to last, or near first.

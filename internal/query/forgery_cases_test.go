@@ -1,6 +1,8 @@
 package query_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -154,5 +156,32 @@ func TestListsFollowTheNetChangeOfAnEntry(t *testing.T) {
 			node.getJSON("/v1/accounts/"+account+"/"+list, &reply)
 			require.Len(t, reply[list], expectedCount, "%s of %s", list, account)
 		}
+	}
+}
+
+// A source can omit a pool that one ledger creates and removes.
+func TestPoolThatExistsOnlyWithinALedgerIsAbsent(t *testing.T) {
+	t.Parallel()
+	c := newDenseChain(t, 0)
+	creation := c.newShareTrust(c.holders[0].Address())
+	removal := *creation.(*txnbuild.ChangeTrust)
+	removal.Limit = "0"
+	c.closeOperations(creation, &removal)
+	c.finishSegment()
+	node := startNode(t, nodeOptions{source: &c.testChain, watermark: c.GetRange().Last})
+	reply := node.readPages(fmt.Sprintf("/v1/assets/%x/holders?ledger=2", c.poolID[:]), "")[0]
+	require.Contains(t, reply, "does not exist at or before the watermark")
+}
+
+// A meta source remains the remedy for a defect of execution. With another passphrase no signature is valid.
+func TestFailedExecutionBeforeProtocol8KeepsTheMetaOfTheSource(t *testing.T) {
+	t.Parallel()
+	source := generateAllowTrustChain(t, 4, 0)
+	_, warnings := verifyChain(t, source, source.passphrase)
+	require.Empty(t, warnings)
+	verified, warnings := verifyChain(t, source, "another network")
+	require.ErrorContains(t, errors.Join(warnings...), "ledger 63 keeps the meta of its source, because execution failed")
+	for index := 1; index < len(source.Ledgers); index++ {
+		require.Equal(t, source.Ledgers[index].Meta, verified.Ledgers[index].Meta)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"ledgersync/internal/engine/meta/effects"
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -31,6 +32,9 @@ import (
 )
 
 var forgerySeedCount = flag.Uint64("forgery-seeds", 1, "the number of seeds of TestAcceptedForgeriesChangeNoReply")
+
+// transientAttemptsPerKey is the number of further attempts for each absent entry that a call can write.
+const transientAttemptsPerKey = 5
 
 // acceptedForgery names an entry whose changes in one ledger are false.
 type acceptedForgery struct {
@@ -81,6 +85,24 @@ func proveChain(t *testing.T, source *testChain, seed uint64, attemptCount int) 
 	return proven, accepted
 }
 
+// verifyChain returns source, which has one checkpoint, as --engine meta stores it. The engine executes with verifierPassphrase.
+func verifyChain(t *testing.T, source *testChain, verifierPassphrase string) (verified *testChain, warnings []error) {
+	noSources := datalake.NewSource(source.passphrase)
+	defer noSources.Close()
+	session, err := meta.New(meta.Options{
+		Passphrase: source.passphrase, Meta: noSources, Verifier: replay.NewEngine(replay.Options{Passphrase: verifierPassphrase}, nil),
+		Warn: func(warning error) { warnings = append(warnings, warning) },
+	}).Open(t.Context(), nil)
+	require.NoError(t, err)
+	defer session.Close()
+	batch, err := session.Advance(t.Context(), source.Ledgers, source.GetRange().Last)
+	require.NoError(t, err)
+	batch.Snapshot.Release()
+	verified = new(*source)
+	verified.Ledgers = batch.Ledgers
+	return verified, warnings
+}
+
 // listCopies returns the true meta of ledger, and then copies that each have one more forgery, of the entry in keys.
 // It keeps those that pass the part of the proof which needs no state, since a prover accepts only one copy.
 func (f *randomForger) listCopies(ledger chain.Ledger, networkID chain.Hash, attemptCount int) (copies, keys [][]byte) {
@@ -89,12 +111,20 @@ func (f *randomForger) listCopies(ledger chain.Ledger, networkID chain.Hash, att
 	copies, parser := [][]byte{ledger.Meta}, movement.NewParser(networkID)
 	options := effects.Options{Version: header.GetApplyVersion(), HasUpgrades: true}
 	trueRefunds := listUnprovableRefunds(f.t, &ledger, networkID, options.Version)
-	for range attemptCount {
+	f.parseMeta(ledger.Meta)
+	absentKeys := f.listAbsentKeys(&ledger, networkID)
+	for attempt := range attemptCount + len(absentKeys)*min(attemptCount, transientAttemptsPerKey) {
 		last := copies[len(copies)-1]
 		if f.parseMeta(last); len(f.listWrites()) == 0 {
 			break
 		}
-		key := f.forgeEntry()
+		var key []byte
+		if attempt < attemptCount {
+			key = f.forgeEntry()
+		} else {
+			key = pickElement(f.random, absentKeys)
+			f.forgeTransientEntry(key)
+		}
 		if ledger.Meta = f.ledger.Encode(); slices.Equal(ledger.Meta, last) || effects.Check(&ledger, parser, options) != nil {
 			continue
 		}
@@ -242,6 +272,10 @@ func requireEqualReplies(t *testing.T, source *testChain, seed uint64, attemptCo
 		requests[[2]string{"/rpc", fmt.Sprintf(call, forgery.ledger, forgery.ledger+1)}] = true
 	}
 	t.Logf("%d accepted forgeries, %d requests", len(accepted), len(requests))
+	header, err := archive.ParseHeader(source.GetLedger(last).Header)
+	if require.NoError(t, err); header.Version < effects.VersionWithExactBalances {
+		forged, _ = verifyChain(t, forged, source.passphrase)
+	}
 	var nodes [2]*testNode
 	for index, copied := range []*testChain{honest, forged} {
 		nodes[index] = startNode(t, nodeOptions{source: copied, watermark: last, Options: untimedOptions})
@@ -274,5 +308,15 @@ func TestAcceptedForgeriesChangeNoReply(t *testing.T) {
 			t.Parallel()
 			requireEqualReplies(t, generateDenseChain(t, seed), seed, 150)
 		})
+		t.Run(fmt.Sprint("absent-keys-", seed), func(t *testing.T) {
+			t.Parallel()
+			requireEqualReplies(t, generateAbsentKeysChain(t, seed), seed, 60)
+		})
+		for _, protocolVersion := range []uint32{4, 13} {
+			t.Run(fmt.Sprintf("protocol-%d-%d", protocolVersion, seed), func(t *testing.T) {
+				t.Parallel()
+				requireEqualReplies(t, generateAllowTrustChain(t, protocolVersion, seed), seed, 60)
+			})
+		}
 	}
 }

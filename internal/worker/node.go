@@ -67,13 +67,15 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 		w.problems.addWarning(protocol.PartyReplay, warning)
 	}}
 	options.RepairSource, options.ReadClonedMeta = repairSource{n.source}, readClonedMeta
+	replayOptions := replay.Options{
+		Passphrase: identity.Passphrase, Buckets: w.buckets, CacheBytes: w.memory.entryCacheBytes, KeyCacheBytes: w.memory.keyCacheBytes,
+	}
 	switch identity.Engine {
 	case engine.NameMeta:
+		options.Verifier = replay.NewEngine(replayOptions, nil)
 		n.engine = meta.New(options)
 	case engine.NameReplay:
-		options.Executor = replay.NewEngine(replay.Options{
-			Passphrase: identity.Passphrase, Buckets: w.buckets, CacheBytes: w.memory.entryCacheBytes, KeyCacheBytes: w.memory.keyCacheBytes,
-		}, n.source)
+		options.Executor = replay.NewEngine(replayOptions, n.source)
 		n.engine = meta.New(options)
 	case engine.NameNone:
 		n.engine = none.New(none.Options{Source: n.source, Passphrase: identity.Passphrase, SpoolDirectory: w.options.Directory, MemoryBytes: w.memory.fetchedBucketBytes})

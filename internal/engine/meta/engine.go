@@ -31,8 +31,12 @@ type Options struct {
 	ReadClonedMeta func(ctx context.Context, ledgers chain.Range) ([]chain.Ledger, error)
 	// Executor, unless it is nil, closes every ledger that it can execute and reproduce.
 	Executor *replay.Engine
+	// Verifier, unless it is nil, executes each ledger below effects.VersionWithExactBalances after its meta has given the state.
+	// It is for an engine without an Executor.
+	Verifier *replay.Engine
 	// Warn, unless it is nil, is called for each ledger that Executor supports but
-	// that was closed from meta, and for each whose meta is taken on trust first. Calls may be concurrent.
+	// that was closed from meta, for each whose meta is taken on trust first, and for each that Verifier does not confirm.
+	// Calls may be concurrent.
 	Warn func(warning error)
 }
 
@@ -95,6 +99,9 @@ func (e *Engine) Open(ctx context.Context, start *chain.Ledger) (engine.Session,
 		err = newMissingSourceError(start, start.Sequence+1)
 	default:
 		provider, _ := e.options.Source.(engine.DeepProvider)
+		if e.verifiesLedgerAfter(start) {
+			provider = nil // A prover's shallow state lacks the offers.
+		}
 		if s.prover.state, err = loadState(ctx, s.prover.directory, e.options.Source, provider, start); err != nil {
 			err = fmt.Errorf("load the snapshot of ledger %d: %w", start.Sequence, err)
 		}
@@ -112,6 +119,8 @@ type session struct {
 	snapshotLedger chain.Sequence // 0 for a session from genesis
 	executor       replay.Session
 	prover         Prover
+	// verifier is nil, or a session of Options.Verifier with the same state as prover.
+	verifier replay.Session
 	// isTrusting means that the state of prover is that before a ledger of this checkpoint that was not proven.
 	isTrusting bool
 	// The remaining fields are for a prover with a shallow state.
@@ -146,6 +155,7 @@ func (s *session) Close() {
 	if s.executor != nil {
 		s.executor.Close()
 	}
+	s.closeVerifier()
 	s.prover.Close()
 }
 

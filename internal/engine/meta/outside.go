@@ -22,7 +22,10 @@ func (s *session) closeFromMeta(ctx context.Context, anchored *chain.Ledger, hor
 		err = newMissingSourceError(anchored, anchored.Sequence)
 	case s.isTrusting:
 		closed, err = s.takeTrustedMeta(ctx, anchored)
+	case s.verifiesLedgerAfter(s.last):
+		closed, err = s.proveAndExecute(ctx, anchored, horizon)
 	default:
+		s.closeVerifier()
 		if closed, err = s.proveMeta(ctx, anchored, horizon); isRepairSearchError(err) {
 			closed, err = s.proveWithoutRepairs(ctx, anchored, err)
 		}
