@@ -26,6 +26,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Recovering the watermark without a timeout](watermark-recovery.md)
 - [State files, and the store beside the one consensus](state-files.md)
 - [Identity and membership, as an operator sees them](membership-commands.md)
+- [A watermark that survives old disks](cold-start-guard.md)
 - [One owner of the settings](settings-owner.md)
 - [Slow links, and what the timers derive from](slow-links.md)
 
@@ -71,6 +72,8 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [The worker's pipeline](worker-pipeline.md)
 - [Proving outside meta](outside-meta.md)
 - [Checking the values within a ledger](meta-effects.md)
+- [Keeping unproven values out of replies](unproven-values.md)
+- [Proving the first protocols with `--engine meta`](early-protocols-from-meta.md)
 - [The form of meta that clients get](core-form.md)
 
 ## Buckets and the start of a chunk
@@ -98,6 +101,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [The size and the ranges of a stored bucket](archive-layouts.md)
 - [Serving large derived buckets](derived-streams.md)
 - [Merged index](merged-index.md)
+- [An index entry counts only while its own segment is stitched](index-ownership.md)
 - [Index keys for memos, holders and events](index-keys.md)
 - [Durable ingest on a store](store-ingest.md)
 - [Flow control between workers and stores](flow-control.md)
@@ -116,6 +120,9 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Replies without a grant](paged-replies.md)
 - [Answers that are complete, or say what they omit](partial-answers.md)
 - [Horizon's history API](horizon-api.md)
+- [When a node may say that history ends](end-of-history.md)
+- [Streams that are cut at any byte](stream-cuts.md)
+- [Finding every deposit](finding-every-deposit.md)
 - [Statements that add up](statements.md)
 - [Past state, contract accounts, tokens and supply](past-state.md)
 - [The Parquet export, and other bulk answers](warehouse-export.md)
@@ -168,3 +175,4 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [An independent check of objects in transfer, raced loads, staged reads and relayed digests](object-transfer-check.md)
 - [An independent check of hedges, bucket holders, lakes as sources and replaced tests](load-and-source-check.md)
 - [The final check of the promises](final-check.md)
+- [Checks of the fixes of lost data and wrong answers](check-of-the-answer-fixes.md)
