@@ -220,23 +220,11 @@ func (l *lease) fetchLedgerContent(
 	last := &headers[len(headers)-1]
 	needed, needsClone := chain.Range{First: headers[0].Sequence, Last: last.Sequence}, l.needsClonedMeta(last)
 	hasClone := len(l.CloneSources) > 0
-	var withoutMeta ledgerContent // from the mirrors, as are unsupportedError and isPending
-	var unsupportedError error
-	var isPending bool
+	var refusal mirrorRefusal
 	readMirrors := func(ctx context.Context) (ledgerContent, error) {
 		content := ledgerContent{ledgers: slices.Clone(headers)}
 		err := fillFromMirrors(ctx, content.ledgers)
-		_, isUnsupported := errors.AsType[*engine.UnsupportedError](err)
-		if hasClone && (isUnsupported || err == nil && needsClone && content.ledgers[len(headers)-1].Meta == nil) {
-			withoutMeta, unsupportedError = content, err
-			return content, newClonedMetaError(needed.First)
-		}
-		usesMeta := needsClone || content.ledgers[len(headers)-1].Meta != nil
-		isPending = err == nil && usesMeta && l.awaitsDigests(last.Sequence)
-		if isPending || err == nil && l.contradictsDigests(content.ledgers) {
-			return content, newClonedMetaError(needed.First)
-		}
-		return content, err
+		return content, l.checkMirrorContent(content.ledgers, err, needsClone, &refusal)
 	}
 	readClone := func(ctx context.Context, origin clonesource.Origin, source *inputSource) (ledgerContent, error) {
 		return l.readClonedContent(ctx, headers, origin, source)
@@ -252,10 +240,10 @@ func (l *lease) fetchLedgerContent(
 	}
 	content, err := readSources(ctx, sources...)
 	if failure := getFileFailure(err); failure != nil && len(failure.Answers) == 0 { // No clone source reaches these ledgers.
-		if withoutMeta.ledgers != nil {
-			return withoutMeta.ledgers, unsupportedError // The engine asks for a meta source.
+		if refusal.withoutMeta != nil {
+			return refusal.withoutMeta, refusal.unsupportedError // The engine asks for a meta source.
 		}
-		if isPending {
+		if refusal.isPending {
 			return nil, newClonedMetaError(needed.First, pendingDigestsAnswer)
 		}
 	}
@@ -263,6 +251,32 @@ func (l *lease) fetchLedgerContent(
 		l.inputOrigins.Store(needed.First.Checkpoint(), *content.origin)
 	}
 	return content.ledgers, err
+}
+
+// mirrorRefusal is why the ledgers from the mirrors need the meta of a clone source.
+type mirrorRefusal struct {
+	// withoutMeta holds them if the engine has no other meta, and unsupportedError is then the error of their read.
+	withoutMeta      []chain.Ledger
+	unsupportedError error
+	// isPending is true if their meta cannot be used until a clone source has supplied its digests.
+	isPending bool
+}
+
+// checkMirrorContent returns readError, that of reading ledgers from the mirrors, unless they need cloned meta. It updates refusal.
+func (l *lease) checkMirrorContent(ledgers []chain.Ledger, readError error, needsClone bool, refusal *mirrorRefusal) error {
+	last := &ledgers[len(ledgers)-1]
+	_, isUnsupported := errors.AsType[*engine.UnsupportedError](readError)
+	lacksMeta := readError == nil && needsClone && last.Meta == nil
+	if len(l.CloneSources) > 0 && (isUnsupported || lacksMeta) {
+		refusal.withoutMeta, refusal.unsupportedError = ledgers, readError
+		return newClonedMetaError(ledgers[0].Sequence)
+	}
+	usesMeta := needsClone || last.Meta != nil
+	refusal.isPending = readError == nil && usesMeta && l.awaitsDigests(last.Sequence)
+	if refusal.isPending || readError == nil && l.contradictsDigests(ledgers) {
+		return newClonedMetaError(ledgers[0].Sequence)
+	}
+	return readError
 }
 
 // needsClonedMeta reports whether the engine closes ledger from meta, of which it has no other source.
