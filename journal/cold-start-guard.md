@@ -78,6 +78,21 @@ Only the tip rule at every cold start would prevent it. So a replaced directory 
 A systemd unit or a container gets a new mount ID at each start, so a following node withholds its watermark after those restarts too. That costs seconds, unless an endpoint is down.
 Comparing only the boot and the device would end that, but a snapshot that is attached under the same device would then lower the watermark. The wait was kept, as a known issue.
 
+### Commands while the watermark is withheld
+
+Commands used status for their checks and their exit codes, so [the remedies were refused](bugs/withheld-watermark-refuses-settings.md), and [a halt was hidden](bugs/withheld-halt-hangs-commands.md).
+
+| Option | Verdict |
+|---|---|
+| Status with a flag, or without its watermark | A client that ignores the flag reads a lower watermark, or 0 |
+| Skip the checks if status is refused | An endpoint of another chain would be accepted just when the operator is in a hurry |
+| **An internal call without the watermark, and the halt as a field of the refusal** | Chosen. The field omits the boundary, which equals the watermark |
+
+The audit report and a backup state a watermark, so a halted node gives neither until the halt or the recovery ends.
+
+A tester suspected that `MinWatermark` has no way out after `network=none` or a lower trusted hash. Neither ends that wait, and that stays: a member has saved that watermark, so a lower one would be a known wrong answer.
+A trusted hash or a network that reaches it does end it. The refusal now says so, and `TestWatermarkOfAMemberAboveEverySourceOfTrustIsReachedWithAHigherHash` runs it.
+
 ### Not designed out
 
 A cold start beside an absent member could proceed with `RecoveryGeneration` set. Status is a 503 while the watermark is withheld, because clients compare its `watermark` as a number.

@@ -27,11 +27,12 @@ the bytes fetched from each mirror. It is available during a sync and a halt too
 
 After printing it, audit has the stores reread the stitched ledgers, as verify does.
 
-Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage, 3 intact but halted.`,
+Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage, 3 intact but halted.
+A halted node that withholds its watermark gives no report, and the code 3.`,
 		Example: "  ledgersync audit --node http://127.0.0.1:8000 > audit.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return node.runQuery(nodeQuery{endsAtWatermark: true}, func(query *nodeQuery) error {
+			return node.runQuery(nodeQuery{endsAtWatermark: true, exitsAtHalt: true}, func(query *nodeQuery) error {
 				return runAudit(command, query.client, skipVerification)
 			})
 		},

@@ -30,7 +30,8 @@ func newBackupCommand() *cobra.Command {
 again rereads the backup, and writes what is absent or damaged. An interrupted backup
 is valid up to an earlier ledger.
 After it has written the backup, it exits 3 if the node is halted, and 1 if the node
-has not reached its target yet.
+has not reached its target yet. That holds without a backup too, while the node
+withholds its watermark.
 
 The stores upload directly to a location within their --backup-location. Otherwise
 the data passes through this command.`,
@@ -60,7 +61,7 @@ func runBackup(command *cobra.Command, node *nodeFlags, location, metricsPath st
 	if options.Concurrency < 0 || options.Concurrency > maxBackupConcurrency {
 		return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, maxBackupConcurrency)
 	}
-	return node.runQuery(nodeQuery{endsAtWatermark: true}, func(query *nodeQuery) error {
+	return node.runQuery(nodeQuery{endsAtWatermark: true, exitsAtHalt: true}, func(query *nodeQuery) error {
 		return writeBackup(command, query, metricsPath, options)
 	})
 }

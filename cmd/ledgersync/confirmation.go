@@ -32,11 +32,11 @@ func confirmAdminRequest(command *cobra.Command, leader *transport.LeaderClient,
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
 	defer cancel()
-	status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
+	reply, err := fetchAdminStatus(ctx, leader)
 	if err != nil {
 		return errors.Join(err, errors.New("the present number of replicas is unknown, and nothing was changed; --yes sets it anyway"))
 	}
-	return confirmReplicaCount(command, status.Replicas, newCount)
+	return confirmReplicaCount(command, reply.Status.Replicas, newCount)
 }
 
 // needsConfirmation is false for a script or a service, which cannot answer.

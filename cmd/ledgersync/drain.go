@@ -76,7 +76,16 @@ func runDrain(command *cobra.Command, flags *drainFlags, names []string) error {
 	if !flags.isWaiting {
 		return nil
 	}
-	if err := statustext.WaitUntilDrained(ctx, names, statusSource{leader: leader}.fetchStatus, command.ErrOrStderr()); err != nil {
+	fetchStatus := func(ctx context.Context) (*protocol.Status, error) {
+		ctx, cancel := context.WithTimeout(ctx, statusRetryTimeout)
+		defer cancel()
+		reply, err := fetchAdminStatus(ctx, leader)
+		if err != nil {
+			return nil, err
+		}
+		return reply.Status, nil
+	}
+	if err := statustext.WaitUntilDrained(ctx, names, fetchStatus, command.ErrOrStderr()); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintln(command.OutOrStdout(), "The drain is complete, and the stores may be stopped.")

@@ -30,7 +30,8 @@ func checkAddedMirror(command *cobra.Command, leader *transport.LeaderClient, re
 		&chain.Range{First: 1, Last: trust.MaxLedger}); err == nil && len(page.Items) > 0 {
 		node.Anchor = page.Items[0]
 	}
-	if status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{}); err == nil {
+	if reply, err := fetchAdminStatus(ctx, leader); err == nil {
+		status := reply.Status
 		name, _ := mirror.NormalizeURL(config.URL) // it has been parsed
 		if slices.ContainsFunc(status.Mirrors, func(known protocol.MirrorStatus) bool {
 			return known.URL == name && (mirror.IsCapChange(config) || known.Kind == protocol.KindMetaSource)
@@ -39,7 +40,7 @@ func checkAddedMirror(command *cobra.Command, leader *transport.LeaderClient, re
 			return nil
 		}
 		node.Passphrase, node.Halt = status.Identity.Passphrase, status.Halt
-		if first := status.Identity.SegmentSize.Range(0); first.Last > 0 && status.Watermark >= first.Last {
+		if first := status.Identity.SegmentSize.Range(0); first.Last > 0 && reply.Anchor.Ledger >= first.Last {
 			if page, err := transport.CallLeader[chain.Range, protocol.Page[protocol.SegmentBoundaries]](ctx, leader, protocol.ListBoundariesProcedure, &first); err == nil && len(page.Items) > 0 {
 				node.Anchor = chain.Anchor{Ledger: first.Last, Hash: page.Items[0].End.HeaderHash}
 			}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"net/url"
 
@@ -14,6 +16,8 @@ import (
 type nodeQuery struct {
 	// endsAtWatermark is true if no flag selects the last ledger.
 	endsAtWatermark bool
+	// exitsAtHalt is true if the command has an exit code for a halt, which it must give even if the node withholds its watermark.
+	exitsAtHalt bool
 	// parameters may have min_ledger.
 	parameters url.Values
 
@@ -33,9 +37,12 @@ func (f *nodeFlags) runQuery(query nodeQuery, send func(*nodeQuery) error) (err 
 	}
 	defer query.client.Close()
 	ctx := f.command.Context()
+	if err := query.checkWithheldHalt(ctx); err != nil {
+		return err
+	}
 	if query.endsAtWatermark {
 		if query.coverage, err = report.DescribeCoverage(ctx, query.client, query.parameters); err != nil {
-			return err
+			return cmp.Or(query.checkWithheldHalt(ctx), err) // The node may have halted during the retries.
 		}
 	}
 	err = send(&query)
@@ -53,4 +60,20 @@ func (f *nodeFlags) runQuery(query nodeQuery, send func(*nodeQuery) error) (err 
 		printNotes(f.command, []string{query.coverage.Description})
 	}
 	return err
+}
+
+// checkWithheldHalt returns an error with the exit code of a halt if that keeps the node from reporting its watermark.
+// It leaves every other failure to the command's own requests.
+func (q *nodeQuery) checkWithheldHalt(ctx context.Context) error {
+	if !q.exitsAtHalt {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusRetryTimeout)
+	defer cancel()
+	client := *q.client
+	client.RetryTimeout = 0
+	if _, err := client.GetStatus(ctx); statustext.HasHalt(err) {
+		return &exitError{exitNoGoodCopy, fmt.Errorf("%w, and nothing was read or written: %w", statustext.ErrHalted, err)}
+	}
+	return nil
 }

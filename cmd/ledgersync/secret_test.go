@@ -187,6 +187,7 @@ func TestWorkerSecretActsAsNoOtherRole(t *testing.T) {
 	for _, member := range slices.Concat(c.coordinators, c.stores) {
 		for _, procedure := range []string{
 			protocol.StoreSessionProcedure, protocol.AdministerProcedure, protocol.RemoveLostProcedure, protocol.GetStatusProcedure,
+			protocol.GetAdminStatusProcedure,
 			protocol.GetAuditProcedure, replication.SessionProcedure, clonesource.BackupPath,
 			"/ledgersync.Consensus/RunLink", "/ledgersync.Coordinator/RelayNetworkRequest", "/ledgersync.Store/Pipeline",
 		} {

@@ -14,7 +14,6 @@ import (
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/preflight"
 	"ledgersync/internal/command/statustext"
-	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -116,21 +115,33 @@ func checkAddedNetworks(command *cobra.Command, leader *transport.LeaderClient, 
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
 	defer cancel()
-	status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
+	reply, err := fetchAdminStatus(ctx, leader)
 	if err != nil {
 		return err
 	}
-	if request.ApplySettings != nil && removesNetwork && !status.Following {
-		return nil
-	}
 	if removesNetwork {
-		return checkNetworkRemoval(status)
+		return checkRemovalRequest(request, reply)
 	}
-	node := preflight.RunningNode{Passphrase: status.Identity.Passphrase, Anchor: chain.Anchor{Ledger: status.Watermark, Hash: status.HeaderHash}}
+	node := preflight.RunningNode{Passphrase: reply.Status.Identity.Passphrase, Anchor: reply.Anchor}
 	for _, url := range urls {
 		if err := preflight.CheckAddedNetwork(command.Context(), url, node); err != nil {
 			return fmt.Errorf("%s; nothing was changed (--no-check sets an endpoint that this machine cannot reach)", statustext.Sanitize(err.Error()))
 		}
+	}
+	return nil
+}
+
+// checkRemovalRequest checks a request that leaves no endpoint. That ends a recovery early, so an omitted key must not do it.
+func checkRemovalRequest(request *protocol.AdminRequest, reply *protocol.AdminStatus) error {
+	isImplicit := request.ApplySettings != nil
+	switch {
+	case isImplicit && !reply.Status.Following:
+		return nil
+	case !reply.IsWatermarkWithheld:
+		return checkNetworkRemoval(reply.Status)
+	case isImplicit:
+		return errors.New("the configuration has no network, whose tip the withheld watermark must reach; " +
+			"nothing was changed ('ledgersync settings set network=none' accepts a lower watermark)")
 	}
 	return nil
 }

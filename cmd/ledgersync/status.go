@@ -155,3 +155,8 @@ func (s statusSource) fetchStatus(ctx context.Context) (*protocol.Status, error)
 	}
 	return status, nil
 }
+
+// fetchAdminStatus is for the commands that change a node, which must work while it withholds its watermark.
+func fetchAdminStatus(ctx context.Context, leader *transport.LeaderClient) (*protocol.AdminStatus, error) {
+	return transport.CallLeader[protocol.Empty, protocol.AdminStatus](ctx, leader, protocol.GetAdminStatusProcedure, &protocol.Empty{})
+}

@@ -88,7 +88,8 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 	if _, isInput := errors.AsType[*localsync.InputError](err); isInput || migration.IsRefusal(err) {
 		return &exitError{exitUsage, err}
 	}
-	if halt, isHalt := errors.AsType[*localsync.HaltError](err); isHalt && (halt.Halt.Cause == protocol.OutcomeNoGoodCopy || halt.Halt.Cause == protocol.OutcomeOtherDigest) {
+	halt, isHalt := errors.AsType[*localsync.HaltError](err)
+	if isHalt && (halt.Cause == protocol.OutcomeNoGoodCopy || halt.Cause == protocol.OutcomeOtherDigest) {
 		return &exitError{exitNoGoodCopy, err}
 	}
 	return err

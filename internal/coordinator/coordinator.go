@@ -221,6 +221,7 @@ func (s *server) newHandler() http.Handler {
 	handleSession(s, mux, replication.SessionProcedure, func(l *leader) replicaSessionFunc { return l.runReplicaSession })
 	handleCall(s, mux, protocol.GetWatermarkProcedure, (*leader).getWatermark)
 	handleCall(s, mux, protocol.GetStatusProcedure, (*leader).getStatus)
+	handleCall(s, mux, protocol.GetAdminStatusProcedure, (*leader).getAdminStatus)
 	handleCall(s, mux, protocol.ListMembersProcedure, (*leader).listMembers)
 	handleCall(s, mux, protocol.AdministerProcedure, (*leader).administer)
 	handleCall(s, mux, protocol.GetAuditProcedure, (*leader).getAudit)

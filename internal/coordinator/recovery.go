@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/coordinator/networktip"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // errColdStart ends a leadership whose view of the sources of trust may predate the watermarks that a cold start has missed.
@@ -125,7 +126,34 @@ func (l *leader) checkRecovery(record *protocol.Record) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return newRefusal("%s", l.appendProgress(l.describeRecovery(time.Now())))
+	refusal := &transport.RefusedError{Reason: l.appendProgress(l.describeRecovery(time.Now()))}
+	if halt := l.condition.GetHalt(l.reported.Ledger); halt != nil && l.condition.State.NeedsRepair(halt) {
+		refusal.Halt = &protocol.HaltSummary{Cause: halt.Cause, Settled: halt.Settled}
+	}
+	return refusal
+}
+
+// getAdminStatus serves protocol.GetAdminStatusProcedure.
+func (l *leader) getAdminStatus(ctx context.Context, _ *protocol.Empty) (*protocol.AdminStatus, error) {
+	record, err := l.awaitState(ctx, l.getReportable())
+	if err != nil {
+		return nil, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := l.buildStatus()
+	reply := &protocol.AdminStatus{
+		Status: status, IsWatermarkWithheld: record.IsWatermarkWithheld(),
+		Anchor: chain.Anchor{Ledger: status.Watermark, Hash: status.HeaderHash},
+	}
+	if reply.IsWatermarkWithheld {
+		reply.Status = &protocol.Status{
+			Identity: status.Identity, Replicas: status.Replicas, Following: status.Following, Mirrors: status.Mirrors,
+			Stores: status.Stores, Voters: status.Voters, Halt: status.Halt, UnavailableRanges: status.UnavailableRanges,
+			Progress: protocol.Progress{SegmentsUnderReplicated: status.Progress.SegmentsUnderReplicated},
+		}
+	}
+	return reply, nil
 }
 
 // describeRecovery returns why the watermark is withheld, and what delays its progress.
@@ -135,7 +163,8 @@ func (l *leader) describeRecovery(now time.Time) string {
 		cause += ". Also, " + endpoints
 	}
 	if l.record.MinWatermark > l.getTarget() {
-		cause += fmt.Sprintf(". Also, a member has the watermark %d, which needs a source of trust that reaches it", l.record.MinWatermark)
+		cause += fmt.Sprintf(". Also, a member has the watermark %d, which no source of trust reaches; "+
+			"configure a trusted hash at or above that ledger, or set a network that has it", l.record.MinWatermark)
 	}
 	if halt := l.condition.GetHalt(l.reported.Ledger); halt != nil {
 		return cause + ". Also, the sync is halted: " + halt.Message

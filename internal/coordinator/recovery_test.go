@@ -13,6 +13,7 @@ import (
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // requireRecovery requires that the node has no status until stores have received every segment up to the target.
@@ -182,6 +183,55 @@ func TestRecoveryWaitsForEveryEndpointOfTheSettingsAndTheConfiguration(t *testin
 			n.requireWatermark(newWatermark)
 		})
 	}
+}
+
+func TestAdminStatusOmitsAWithheldWatermark(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 2)
+		upload(listReceipts(0, 0), stores...)
+		n.waitForWatermark(63)
+		n.restoreAllDisks(stores, func() {})
+		n.requireUnavailable(lateDuration, protocol.WithheldCause)
+		reply, err := transport.CallLeader[protocol.Empty, protocol.AdminStatus](
+			t.Context(), n.client, protocol.GetAdminStatusProcedure, &protocol.Empty{})
+		require.NoError(t, err)
+		require.True(t, reply.IsWatermarkWithheld)
+		require.Zero(t, reply.Status.Watermark)
+		require.Nil(t, reply.Status.SyncedLedger)
+		require.Len(t, reply.Status.Stores, 2)
+		require.Equal(t, chain.Anchor{Ledger: 63, Hash: newBoundary(63).HeaderHash}, reply.Anchor)
+	})
+}
+
+func TestWatermarkOfAMemberAboveEverySourceOfTrustIsReachedWithAHigherHash(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 2)
+		hashes := n.options.TrustedHashes
+		n.options.TrustedHashes = hashes[:1]
+		n.restartEmpty()
+		upload(listReceipts(0, 0), stores...)
+		n.waitForWatermark(63)
+		var added *fakeStore
+		n.restoreAllDisks(stores, func() {
+			n.options.TrustedHashes = hashes[:2]
+			n.restart()
+			added = n.startStore("store-c")
+			require.NoError(t, n.administer(protocol.AdminRequest{AddStore: "store-c"}))
+			upload(listReceipts(0, 1), stores[0], stores[1], added)
+			added.waitForWatermark(127)
+			stopStores(added)
+			n.options.TrustedHashes = hashes[:1]
+		})
+		n.waitForWatermark(63) // No running member and no source of trust knows of a higher one.
+		added.start()
+		time.Sleep(lateDuration)
+		require.NoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{RemoveNetwork: true}}))
+		n.requireUnavailable(lateDuration, "the watermark 127, which no source of trust reaches; configure a trusted hash")
+		n.options.TrustedHashes = hashes[:2]
+		n.restart()
+		upload(listReceipts(1, 1), stores...)
+		n.requireWatermark(127)
+	})
 }
 
 // startNodeWithCoordinatorQuorum returns a node at the watermark 63 whose coordinators have two of the three votes.

@@ -7,6 +7,8 @@ import (
 
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // apiError is the body of an error reply.
@@ -54,7 +56,14 @@ func writeError(writer http.ResponseWriter, err error) {
 	if failure.statusCode == http.StatusServiceUnavailable {
 		writer.Header().Set("Retry-After", "1")
 	}
-	writeJSON(writer, failure.statusCode, failure)
+	body := struct {
+		*apiError
+		Halt *protocol.HaltSummary `json:"halt,omitempty"`
+	}{apiError: failure}
+	if refusal, isRefusal := errors.AsType[*transport.RefusedError](err); isRefusal {
+		body.Halt = refusal.Halt
+	}
+	writeJSON(writer, failure.statusCode, body)
 }
 
 func startJSON(writer http.ResponseWriter, statusCode int) {

@@ -98,13 +98,15 @@ type Cluster struct {
 	files          []*os.File
 	livenessWriter *os.File
 	exits          chan Exit
-	waits          chan string
+	waits          chan *transport.RefusedError
 	stopped        chan struct{}
 }
 
 // New prepares directory and the processes of spec, and starts none. The caller must call Stop.
 func New(directory *Directory, spec Spec) (*Cluster, error) {
-	c := &Cluster{spec: spec, directory: directory, exits: make(chan Exit), waits: make(chan string), stopped: make(chan struct{})}
+	c := &Cluster{
+		spec: spec, directory: directory, exits: make(chan Exit), waits: make(chan *transport.RefusedError), stopped: make(chan struct{}),
+	}
 	c.Exits = c.exits
 	if err := c.prepare(); err != nil {
 		c.Stop()
@@ -171,7 +173,7 @@ type Observation struct {
 }
 
 // Waits delivers, during WatchStatus, why the leader withholds its status. A cause is dropped unless the owner is receiving.
-func (c *Cluster) Waits() <-chan string { return c.waits }
+func (c *Cluster) Waits() <-chan *transport.RefusedError { return c.waits }
 
 // WatchStatus polls the leading coordinator until ctx ends. The interval grows
 // with the elapsed time, so that a short sync ends promptly and a long one is polled rarely.
@@ -183,7 +185,7 @@ func (c *Cluster) WatchStatus(ctx context.Context) <-chan Observation {
 			status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, c.leader, protocol.GetStatusProcedure, &protocol.Empty{})
 			if refusal, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting {
 				select {
-				case c.waits <- refusal.Reason:
+				case c.waits <- refusal:
 				default:
 				}
 			}

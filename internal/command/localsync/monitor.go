@@ -27,9 +27,12 @@ const (
 )
 
 // HaltError reports that the sync halted and ExitWhenSynced was set.
-type HaltError struct{ Halt *protocol.Halt }
+type HaltError struct {
+	Cause   protocol.Outcome
+	message string
+}
 
-func (e *HaltError) Error() string { return statustext.FormatHalt(e.Halt) }
+func (e *HaltError) Error() string { return e.message }
 
 // monitor shows the progress of a cluster and adapts its number of workers.
 type monitor struct {
@@ -70,8 +73,12 @@ func (m *monitor) run(ctx context.Context) error {
 			m.printf("warning: %s", statustext.Sanitize(warning))
 		case <-silence.C:
 			m.printf("warning: no coordinator has answered for %v; see the logs in %s", leaderWarningInterval, m.logDirectory)
-		case reason := <-m.cluster.Waits():
+		case refusal := <-m.cluster.Waits():
 			silence.Reset(leaderWarningInterval)
+			reason := refusal.Reason
+			if isHalted := refusal.Halt != nil && refusal.Halt.Settled; isHalted && m.ExitWhenSynced {
+				return &HaltError{refusal.Halt.Cause, statustext.Sanitize(reason)}
+			}
 			if cause, _, _ := strings.Cut(reason, protocol.ProgressSeparator); cause != waitCause || time.Since(waitTime) > leaderWarningInterval {
 				waitCause, waitTime = cause, time.Now()
 				m.printf("warning: %s", statustext.Sanitize(reason))
@@ -102,7 +109,7 @@ func (m *monitor) applyStatus(status *protocol.Status) (finished bool, err error
 	m.printProblems(status)
 	if isHalted && m.ExitWhenSynced {
 		m.printSummary(fmt.Sprintf("Halted at ledger %d after %v.", status.Watermark, elapsed))
-		return true, &HaltError{status.Halt}
+		return true, &HaltError{status.Halt.Cause, statustext.FormatHalt(status.Halt)}
 	}
 	if isSynced && !m.wasSynced {
 		m.wasSynced = true

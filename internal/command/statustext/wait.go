@@ -11,6 +11,7 @@ import (
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 const waitPollInterval = 2 * protocol.HeartbeatInterval
@@ -33,11 +34,13 @@ func WaitUntilSynced(ctx context.Context, fetchStatus func(context.Context) (*pr
 		switch latest = status; {
 		case isPermanent(err):
 			return nil, err
+		case HasHalt(err):
+			return nil, fmt.Errorf("%w: %s", ErrHalted, Sanitize(err.Error()))
 		case err != nil:
 			obstacle = Sanitize(err.Error())
 			reporter.Update(progress.State{Detail: obstacle, Estimate: &progress.Estimate{}})
 			continue
-		case status.State == protocol.StateHalted, status.State == protocol.StateRepairing && status.Halt != nil:
+		case status.State.NeedsRepair(status.Halt):
 			return status, ErrHalted
 		case status.State != protocol.StateSynced:
 			obstacle = fmt.Sprintf("the state is %s, at ledger %d of %d", Sanitize(string(status.State)), status.Watermark, status.Target)
@@ -63,6 +66,15 @@ func countUnindexed(status *protocol.Status) (count int) {
 		}
 	}
 	return count
+}
+
+// HasHalt reports whether err is the refusal of status by a halted node that withholds its watermark.
+func HasHalt(err error) bool {
+	if refusal, isRefusal := errors.AsType[*transport.RefusedError](err); isRefusal && refusal.Halt != nil {
+		return true
+	}
+	failure, isReply := errors.AsType[*nodeclient.StatusError](err)
+	return isReply && failure.Halt != nil
 }
 
 // isPermanent reports whether err is a refusal of the request itself, as for a wrong token or path.

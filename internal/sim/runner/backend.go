@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/transport"
 )
 
 // Backend runs the processes of a scenario. The default uses child processes, and package simulator uses goroutines in virtual time.
@@ -55,7 +56,7 @@ type Cluster interface {
 	GetExits() <-chan cluster.Exit
 	// These are as in cluster.Cluster.
 	WatchStatus(ctx context.Context) <-chan cluster.Observation
-	Waits() <-chan string
+	Waits() <-chan *transport.RefusedError
 	AddStore(ctx context.Context, name string) error
 	DrainStore(ctx context.Context, name string) error
 	RemoveLostMember(ctx context.Context, name string, isUnsafe bool) error

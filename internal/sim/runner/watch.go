@@ -76,7 +76,8 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 			if err := w.applyTick(ctx); err != nil {
 				return "", w.latest, err
 			}
-		case r.waitCause = <-r.cluster.Waits():
+		case refusal := <-r.cluster.Waits():
+			r.waitCause = refusal.Reason
 			r.injector.removeLostMembers(ctx, r.waitCause)
 		case <-memoryTicks:
 			r.sampleMemory()

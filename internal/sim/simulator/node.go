@@ -41,7 +41,7 @@ type node struct {
 	processes []*runner.Process
 	hosts     []*host
 	exits     chan cluster.Exit
-	waits     chan string
+	waits     chan *transport.RefusedError
 }
 
 // clusterSecret is shared by all nodes, so that only its identity tells the disk of one from that of another.
@@ -53,7 +53,9 @@ func (b *backend) NewCluster(ctx context.Context, spec runner.ClusterSpec) (runn
 		return nil, err
 	}
 	b.clusterCount++
-	n := &node{backend: b, ctx: ctx, spec: spec, credentials: credentials, exits: make(chan cluster.Exit), waits: make(chan string)}
+	n := &node{
+		backend: b, ctx: ctx, spec: spec, credentials: credentials, exits: make(chan cluster.Exit), waits: make(chan *transport.RefusedError),
+	}
 	n.nodeID = fmt.Sprint("node-", b.clusterCount)
 	err = errors.Join(
 		n.addHosts(cluster.RoleCoordinator, spec.Coordinators),
@@ -110,9 +112,9 @@ func (n *node) listAddresses(role string) []string {
 	return n.listHostValues(role, func(h *host) string { return h.formatAddress(internalPort) })
 }
 
-func (n *node) ListProcesses() []*runner.Process { return n.processes }
-func (n *node) GetExits() <-chan cluster.Exit    { return n.exits }
-func (n *node) Waits() <-chan string             { return n.waits }
+func (n *node) ListProcesses() []*runner.Process      { return n.processes }
+func (n *node) GetExits() <-chan cluster.Exit         { return n.exits }
+func (n *node) Waits() <-chan *transport.RefusedError { return n.waits }
 
 func (n *node) Start() {
 	for _, h := range n.hosts {
@@ -141,7 +143,7 @@ func (n *node) pollStatus(ctx context.Context, observations chan<- cluster.Obser
 	invoked := time.Now()
 	status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, n.leader, protocol.GetStatusProcedure, &protocol.Empty{})
 	if refusal, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting {
-		send(ctx, n.waits, refusal.Reason)
+		send(ctx, n.waits, refusal)
 	} else if err == nil {
 		send(ctx, observations, cluster.Observation{Status: status, Invoked: invoked})
 	}

@@ -27,7 +27,7 @@ const (
 	DefaultRetryTimeout = 3 * httpclient.StallTimeout
 
 	maxReplyBytes = 3 * archive.MaxLedgerBytes
-	maxErrorBytes = 4 << 10
+	maxErrorBytes = 32 << 10
 )
 
 // Client is a node's client. It is safe for concurrent use. A copy shares the
@@ -74,6 +74,8 @@ type StatusError struct {
 	StatusCode int    `json:"-"`
 	Code       string `json:"code"`
 	Message    string `json:"message"`
+	// Halt is set if the node withholds its watermark, and is halted.
+	Halt *protocol.HaltSummary `json:"halt"`
 }
 
 func (e *StatusError) Error() string {

@@ -31,12 +31,13 @@ const (
 
 // Procedures that the leading coordinator serves.
 const (
-	WorkerSessionProcedure = "/ledgersync.Coordinator/RunWorkerSession" // stream: WorkerReport, WorkerCommand
-	StoreSessionProcedure  = "/ledgersync.Coordinator/RunStoreSession"  // stream: StoreReport, StoreCommand
-	GetWatermarkProcedure  = "/ledgersync.Coordinator/GetWatermark"     // Empty to WatermarkReply, linearizable
-	GetStatusProcedure     = "/ledgersync.Coordinator/GetStatus"        // Empty to Status, linearizable
-	ListMembersProcedure   = "/ledgersync.Coordinator/ListMembers"      // Empty to MemberList, linearizable
-	AdministerProcedure    = "/ledgersync.Coordinator/Administer"       // AdminRequest to AdminReply
+	WorkerSessionProcedure  = "/ledgersync.Coordinator/RunWorkerSession" // stream: WorkerReport, WorkerCommand
+	StoreSessionProcedure   = "/ledgersync.Coordinator/RunStoreSession"  // stream: StoreReport, StoreCommand
+	GetWatermarkProcedure   = "/ledgersync.Coordinator/GetWatermark"     // Empty to WatermarkReply, linearizable
+	GetStatusProcedure      = "/ledgersync.Coordinator/GetStatus"        // Empty to Status, linearizable
+	GetAdminStatusProcedure = "/ledgersync.Coordinator/GetAdminStatus"   // Empty to AdminStatus, linearizable
+	ListMembersProcedure    = "/ledgersync.Coordinator/ListMembers"      // Empty to MemberList, linearizable
+	AdministerProcedure     = "/ledgersync.Coordinator/Administer"       // AdminRequest to AdminReply
 )
 
 // RemoveLostProcedure takes a RemoveLostRequest and returns a RemoveLostReply. Every coordinator serves it, with or without a quorum.
@@ -64,6 +65,15 @@ type RemoveLostReply struct {
 type MemberList struct {
 	Stores       []StoreStatus
 	Coordinators []CoordinatorStatus
+}
+
+// AdminStatus is what a command needs to check or await a change. It is given even while the watermark is withheld.
+type AdminStatus struct {
+	// Status has no watermark, and nothing that derives from it but Halt, if IsWatermarkWithheld is true. It is not for display.
+	Status              *Status
+	IsWatermarkWithheld bool
+	// Anchor is a stitched ledger, or zero.
+	Anchor chain.Anchor
 }
 
 // Empty is a request or reply without fields.

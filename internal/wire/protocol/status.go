@@ -227,3 +227,14 @@ type Halt struct {
 	// Settled is true once the watermark is at Boundary and no other work remains.
 	Settled bool `json:"settled"`
 }
+
+// HaltSummary is the part of a Halt that does not reveal the watermark. A refusal of status has it while that is withheld.
+type HaltSummary struct {
+	Cause   Outcome `json:"cause"`
+	Settled bool    `json:"settled"`
+}
+
+// NeedsRepair reports whether a node in state s, whose Status has halt, cannot become synced by itself.
+func (s NodeState) NeedsRepair(halt *Halt) bool {
+	return s == StateHalted || s == StateRepairing && halt != nil
+}

@@ -3,11 +3,14 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect"
+
+	"ledgersync/internal/wire/protocol"
 )
 
 // maxMessageBytes fits the largest ledger, also in the base64 of a relayed reply.
@@ -23,8 +26,15 @@ var (
 )
 
 // RefusedError is an error that a retry cannot fix. A handler returns it, and
-// the caller receives it with the same reason.
-type RefusedError struct{ Reason string }
+// the caller receives it with the same fields.
+type RefusedError struct {
+	Reason string
+	// Halt is set if the leader withholds its watermark, and is halted.
+	Halt *protocol.HaltSummary
+}
+
+// haltHeader holds the JSON of RefusedError.Halt.
+const haltHeader = "Ledgersync-Halt"
 
 func (e *RefusedError) Error() string { return e.Reason }
 
@@ -37,17 +47,25 @@ func encodeError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if isRefused(err) {
-		return connect.NewError(connect.CodeFailedPrecondition, err)
+	refusal, isRefusal := errors.AsType[*RefusedError](err)
+	if !isRefusal {
+		return connect.NewError(connect.CodeUnavailable, err)
 	}
-	return connect.NewError(connect.CodeUnavailable, err)
+	encoded := connect.NewError(connect.CodeFailedPrecondition, err)
+	if refusal.Halt != nil {
+		halt, _ := json.Marshal(refusal.Halt) // Its fields cannot fail.
+		encoded.Meta().Set(haltHeader, string(halt))
+	}
+	return encoded
 }
 
 var errOtherSecret = errors.New("the peer has another cluster secret; copy the same secret file to every machine")
 
 func decodeError(err error) error {
 	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeFailedPrecondition {
-		return &RefusedError{Reason: remote.Message()}
+		refusal := &RefusedError{Reason: remote.Message()}
+		_ = json.Unmarshal([]byte(remote.Meta().Get(haltHeader)), &refusal.Halt) // Most refusals lack the header.
+		return refusal
 	}
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		return &RefusedError{Reason: "a worker's secret does not permit this call; give the cluster secret"}
