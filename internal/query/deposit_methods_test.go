@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
@@ -35,17 +36,22 @@ func formatDeposits(deposits []deposit, hasCustomer bool, isSelected func(deposi
 	return lines
 }
 
-// runDepositGuide runs the commands of the steps 1, 3 and 4 from genesis. tokenContract may be empty.
-func (n *testNode) runDepositGuide(account, tokenContract string) (lines []string) {
+// runGuideRound runs the steps 1, 3 and 4 in directory, and returns deposits.jsonl. Without a saved ledger it starts from genesis.
+func (n *testNode) runGuideRound(directory, nodeURL, account, tokenContract string) ([]byte, error) {
 	guide, err := os.ReadFile(filepath.Join(testutil.GetModuleDirectory(), "docs", "guides", "deposits.md"))
 	require.NoError(n.t, err)
-	script := "set -euo pipefail\necho 1 >last-ledger\n: >application.token\n"
+	script := "set -euo pipefail\n[ -e last-ledger ] || echo 1 >last-ledger\n: >application.token\n"
 	for _, step := range regexp.MustCompile("(?s)\n## [134]\\. .*?```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
 		script += string(step[1])
 	}
 	command := exec.CommandContext(n.t.Context(), testutil.FindTool(n.t, "bash"), "-c", script+"cat deposits.jsonl")
-	command.Dir, command.Env = n.t.TempDir(), append(os.Environ(), "NODE="+n.url, "ACCOUNT="+account, "TOKEN_CONTRACT="+tokenContract)
-	output, err := command.CombinedOutput()
+	command.Dir, command.Env = directory, append(os.Environ(), "NODE="+nodeURL, "ACCOUNT="+account, "TOKEN_CONTRACT="+tokenContract)
+	return command.CombinedOutput()
+}
+
+// runDepositGuide returns the credits of one round from genesis. tokenContract may be empty.
+func (n *testNode) runDepositGuide(account, tokenContract string) (lines []string) {
+	output, err := n.runGuideRound(n.t.TempDir(), n.url, account, tokenContract)
 	require.NoError(n.t, err, "%s", output)
 	for line := range strings.Lines(string(output)) {
 		var credit struct {
@@ -193,6 +199,36 @@ func TestEveryMethodFindsEveryDeposit(t *testing.T) {
 		classes := startContractNode(t, nodeOptions{}).requireMethodsFindDeposits(t, contractWatermark, 1)
 		require.Subset(t, classes, strings.Fields("burn/issuer claim mint/contract mint/token strict_send transfer/contract"))
 	})
+}
+
+func TestDepositGuideCreditsEachDepositOnce(t *testing.T) {
+	t.Parallel()
+	testutil.FindTool(t, "curl")
+	testutil.FindTool(t, "jq")
+	c, holder, _ := newEveryDepositChain(t)
+	node, account := c.startNode(), holder.Address()
+	expected, err := node.runGuideRound(t.TempDir(), node.url, account, "")
+	require.NoError(t, err)
+	require.Contains(t, string(expected), `"XLM"`)
+	for _, truncatedPath := range []string{"/watermark", "/statement"} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !strings.HasSuffix(request.URL.Path, truncatedPath) {
+				_, _ = writer.Write(node.sendRequest(http.MethodGet, request.RequestURI, "").body)
+			} else if connection, _, err := http.NewResponseController(writer).Hijack(); err == nil {
+				_, _ = connection.Write([]byte("HTTP/1.1 200 OK\r\n"))
+				_ = connection.Close()
+			}
+		}))
+		t.Cleanup(proxy.Close)
+		directory := t.TempDir()
+		_, err := node.runGuideRound(directory, proxy.URL, account, "")
+		require.Error(t, err, "the reply of %s ends inside its headers", truncatedPath)
+		actual, err := node.runGuideRound(directory, node.url, account, "")
+		require.NoError(t, err)
+		require.Equal(t, string(expected), string(actual), truncatedPath)
+	}
+	// The statement resolves the name of an asset and the address of its contract to the same rows.
+	require.Empty(t, node.runDepositGuide(account, "XLM"))
 }
 
 func TestSearchReportsEachMuxedIDOfACallWithoutAMatchingMovement(t *testing.T) {
