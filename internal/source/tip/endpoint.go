@@ -70,6 +70,10 @@ type endpoint struct {
 	passphraseRateLimitCount atomic.Int32
 	// pollFailure is set while GetLatestAnchor gets no usable answer.
 	pollFailure atomic.Pointer[Failure]
+	// pollSuccessTime is when the endpoint last gave GetLatestAnchor a usable answer.
+	pollSuccessTime atomic.Pointer[time.Time]
+	// isUnhealthy is the endpoint's last statement to CheckHealth. A failed call leaves it unchanged.
+	isUnhealthy atomic.Bool
 	// failsOnlyGetNetwork is true once another method has answered throughout maxPassphraseFailures.
 	failsOnlyGetNetwork atomic.Bool
 	// unreadAnchor is a newest ledger that GetLatestAnchor has not considered yet, or nil.

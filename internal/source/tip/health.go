@@ -21,19 +21,36 @@ func (e *UnhealthyError) Error() string {
 }
 
 // CheckHealth returns the newest ledger of the endpoints that report themselves healthy. It returns
-// 0 and no error if the only other answers are from endpoints that do not report their health.
+// 0 and no error if the only other answers are from endpoints that do not report their health, or if hasUndisputedTip.
 // Otherwise the error holds an UnhealthyError for each endpoint that answered.
 func (c *Client) CheckHealth(ctx context.Context) (chain.Sequence, error) {
 	ledgers, err := callAll(ctx, c, func(ctx context.Context, e *endpoint) (chain.Sequence, error) {
 		if err := c.checkNetwork(ctx, e); err != nil {
 			return 0, err
 		}
-		return e.checkHealth(ctx)
+		ledger, err := e.checkHealth(ctx)
+		if _, isUnhealthy := errors.AsType[*UnhealthyError](err); isUnhealthy || err == nil {
+			e.isUnhealthy.Store(isUnhealthy)
+		}
+		return ledger, err
 	})
-	if err != nil {
-		return 0, err
+	switch {
+	case err == nil:
+		return slices.Max(ledgers), nil
+	case c.hasUndisputedTip():
+		return 0, nil
 	}
-	return slices.Max(ledgers), nil
+	return 0, err
+}
+
+// hasUndisputedTip reports whether the newest ledger has recently come from an endpoint whose last statement was not that it is
+// unhealthy. The statement of one endpoint says nothing about the tip of another.
+func (c *Client) hasUndisputedTip() bool {
+	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool {
+		pollTime := e.pollSuccessTime.Load()
+		isRecent := pollTime != nil && time.Since(*pollTime) < staleTimeout/2
+		return isRecent && !e.isUnhealthy.Load() && chain.Sequence(e.latestSeen.Load()) >= c.GetLatestSeen()
+	})
 }
 
 func (c *endpoint) checkHealth(ctx context.Context) (chain.Sequence, error) {
@@ -79,6 +96,7 @@ func (c *Client) ListFailures(now time.Time) (failures []Failure) {
 func (c *endpoint) recordPoll(err error) {
 	if err == nil {
 		c.pollFailure.Store(nil)
+		c.pollSuccessTime.Store(new(time.Now()))
 		return
 	}
 	failure := &Failure{err, time.Now()}
