@@ -118,14 +118,30 @@ func TestFollowingNodeNeedsItsLeaderToEndHistory(t *testing.T) {
 		require.Zero(t, time.Since(startTime), "expected no call to an absent leader")
 		require.Contains(t, end.Doubt, "no leading coordinator")
 		require.False(t, end.HasLeader)
-		_, err := s.reader.GetCondition(t.Context())
+		require.EqualValues(t, 63, end.Watermark.Ledger)
+		reply, err := s.reader.GetWatermark(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 63, reply.Watermark.Ledger)
+		_, err = s.reader.GetCondition(t.Context())
 		requireError(t, err, reader.ErrUnavailable)
 	})
-	runSubtest(t, "pause within the time of a failover", func(t *testing.T) {
+	for _, requestDelay := range []time.Duration{0, 1500 * time.Millisecond, 3 * time.Second} {
+		runSubtest(t, "request "+requestDelay.String()+" into a pause of over 3s", func(t *testing.T) {
+			s, _ := startSyncedStore(t, true)
+			time.Sleep(time.Minute)
+			s.cluster.local.setPaused(true)
+			time.AfterFunc(3*time.Second+time.Millisecond, func() { s.cluster.local.setPaused(false) })
+			time.Sleep(requestDelay)
+			s.requireHistoryEnd(63)
+		})
+	}
+	runSubtest(t, "request 6s into a pause", func(t *testing.T) {
 		s, _ := startSyncedStore(t, true)
 		s.cluster.local.setPaused(true)
-		time.AfterFunc(protocol.FailureTimeout, func() { s.cluster.local.setPaused(false) })
-		s.requireHistoryEnd(63)
+		time.Sleep(6 * time.Second)
+		end := s.findHistoryEnd()
+		require.Contains(t, end.Doubt, "no leading coordinator")
+		require.EqualValues(t, 63, end.Watermark.Ledger)
 	})
 }
 

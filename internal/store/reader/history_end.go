@@ -131,6 +131,12 @@ func (r *Reader) askLeader(ctx context.Context) (evidence protocol.WatermarkRepl
 	}
 	defer admission.Suspend(ctx)()
 	evidence, err := r.GetCondition(ctx)
+	// A request that starts with the leader's pause times out before the leader counts as absent, so it also uses the remaining time.
+	if endTime := r.condition.Load().endTime; err != nil && !endTime.IsZero() && !r.isLeaderAbsent() {
+		retryContext, cancel := context.WithDeadline(ctx, endTime.Add(leaderTimeout))
+		defer cancel()
+		evidence, err = r.GetCondition(retryContext)
+	}
 	return evidence, err == nil
 }
 
