@@ -95,6 +95,7 @@ func (l *leader) checkTrust(now time.Time) error {
 // It reports false, and keeps the earlier view with an error, if the network is on another chain.
 func (l *leader) anchorTip(now time.Time) bool {
 	l.network.SetStitchedLedger(l.prefix.GetStitchedLedger())
+	l.network.SetWatermark(l.record.Watermark.Ledger)
 	view := l.network.GetView()
 	if err := cmp.Or(l.prefix.Anchors.Check(view.Latest), l.prefix.Anchors.Add(view.Checkpoint)); err != nil {
 		l.tip.SetRefusal(now, fmt.Errorf("network %s: %w", l.network.Client, err))
@@ -107,6 +108,9 @@ func (l *leader) anchorTip(now time.Time) bool {
 	}
 	if view.Checkpoint != l.tip.Checkpoint && view.Checkpoint.Ledger > 0 {
 		l.unsavedAnchors = append(l.unsavedAnchors, view.Checkpoint)
+	}
+	if !view.AnswerTime.IsZero() {
+		l.summary.tipAdvance = view.InheritAdvance(networktip.Advance(l.summary.restored.TipAdvance))
 	}
 	l.tip = view
 	return true

@@ -86,7 +86,8 @@ func (l *leader) updateNodeSettings() (err error) {
 		l.tip = networktip.View{}
 	}
 	if l.network == nil && len(l.nodeSettings.NetworkURLs) > 0 {
-		l.network, err = networktip.StartMonitor(l.ctx, &l.background, l.relays, l.nodeSettings.NetworkURLs, l.identity.Passphrase, l.wakeStep)
+		l.network, err = networktip.StartMonitor(l.ctx, &l.background, l.relays, l.nodeSettings.NetworkURLs, l.identity.Passphrase,
+			l.record.Watermark.Ledger, l.wakeStep)
 	}
 	if err != nil {
 		return &ConfigurationError{err}

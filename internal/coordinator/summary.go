@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/condition"
+	"ledgersync/internal/coordinator/networktip"
 	"ledgersync/internal/coordinator/problemlog"
 	"ledgersync/internal/coordinator/survival"
 	"ledgersync/internal/replication"
@@ -24,6 +25,8 @@ type summaryState struct {
 	restored, saved replication.Summary
 	// lostLeases is replaced, never modified.
 	lostLeases []protocol.LostLease
+	// tipAdvance lets the next leader doubt an endpoint that has stopped under this one.
+	tipAdvance networktip.Advance
 
 	checkTime     time.Time
 	checkedEvents summaryEvents
@@ -39,6 +42,7 @@ type summaryEvents struct {
 // RestoreSummary implements replication.Restorer.
 func (l *leader) RestoreSummary(summary replication.Summary) {
 	l.summary.restored = summary
+	l.summary.tipAdvance = networktip.Advance(summary.TipAdvance)
 	l.summary.lostLeases = summary.Counters.LostLeases
 	l.sourceUse.RestoreStats(summary.Counters.Mirrors, summary.Counters.LastStats)
 	if l.isFirstOfProcess {
@@ -108,6 +112,7 @@ func (l *leader) saveSummary() {
 	summary := replication.Summary{
 		Counters: l.sumCounters(), LastHalt: replication.Halt(l.condition.LastHalt),
 		CaughtUpLedger: l.condition.CaughtUpLedger, CaughtUpTime: l.condition.CaughtUpTime,
+		TipAdvance:        replication.TipAdvance(l.summary.tipAdvance),
 		CommittedFraction: l.getCommittedFraction(l.getTarget()), Problems: l.problems.CopyEntries(),
 		CoordinatorNames: maps.Clone(l.replicas.CoordinatorNames), Zones: maps.Clone(l.replicas.Zones),
 	}

@@ -103,6 +103,8 @@ type Summary struct {
 	Version  Version
 	Counters Counters
 	LastHalt Halt
+	// TipAdvance is zero in a summary of a node without a network.
+	TipAdvance TipAdvance `cbor:",omitzero"`
 	// CaughtUpLedger is the last watermark that was at the tip, since CaughtUpTime.
 	CaughtUpLedger chain.Sequence
 	CaughtUpTime   time.Time
@@ -140,4 +142,10 @@ type Problem struct {
 	EndTime time.Time
 	// IsLasting is true if the cause does not end by itself.
 	IsLasting bool
+}
+
+// TipAdvance is the highest tip of the network that a leader has seen, and when the node first saw it.
+type TipAdvance struct {
+	Ledger chain.Sequence
+	Time   time.Time
 }

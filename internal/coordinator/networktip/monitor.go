@@ -37,6 +37,8 @@ type Monitor struct {
 	isTipRefuted atomic.Bool
 	// stitchedLedger is the last ledger of the stitched prefix.
 	stitchedLedger atomic.Uint32
+	// watermark is the node's. An endpoint that is below it lags.
+	watermark atomic.Uint32
 
 	mutex sync.Mutex
 	view  View
@@ -45,14 +47,16 @@ type Monitor struct {
 // StartMonitor polls urls in background until ctx ends or stop is called, and notifies changed after each poll.
 // passphrase is empty while it is not known.
 func StartMonitor(
-	ctx context.Context, background *sync.WaitGroup, relays *Relays, urls []string, passphrase string, changed wait.Signal,
+	ctx context.Context, background *sync.WaitGroup, relays *Relays, urls []string, passphrase string,
+	watermark chain.Sequence, changed wait.Signal,
 ) (*Monitor, error) {
 	client, err := relays.newClient(urls)
 	if err != nil {
 		return nil, err
 	}
 	client.RequirePassphrase(passphrase)
-	m := &Monitor{URLs: urls, Client: client}
+	m := &Monitor{URLs: urls, Client: client, view: View{startWatermark: watermark}}
+	m.SetWatermark(watermark)
 	ctx, m.Stop = context.WithCancel(ctx)
 	background.Go(func() {
 		defer client.Close()
@@ -62,7 +66,7 @@ func StartMonitor(
 }
 
 func (m *Monitor) pollUntilDone(ctx context.Context, changed wait.Signal) {
-	var view View
+	view := m.GetView()
 	var healthTime time.Time
 	for ctx.Err() == nil {
 		hasFailed := view.Unhealthy != nil || view.Err != nil
@@ -85,6 +89,9 @@ func (m *Monitor) SetStitchedLedger(ledger chain.Sequence) {
 	m.stitchedLedger.Store(uint32(ledger))
 }
 
+// SetWatermark states the node's committed watermark.
+func (m *Monitor) SetWatermark(ledger chain.Sequence) { m.watermark.Store(uint32(ledger)) }
+
 // ForgetTip states that the tip of the view is of another chain.
 func (m *Monitor) ForgetTip() { m.isTipRefuted.Store(true) }
 
@@ -106,7 +113,8 @@ func (m *Monitor) poll(parent context.Context, view *View, checksHealth bool) {
 		view.Checkpoint = chain.Anchor{}
 		view.AnswerTime = time.Time{}
 	}
-	startTime := time.Now()
+	// The watermark is read first, since a follower may pass the answer of a current endpoint during the poll.
+	startTime, watermark := time.Now(), chain.Sequence(m.watermark.Load())
 	latest, checkpoint, err := m.Client.FetchTip(ctx, view.Checkpoint.Ledger)
 	if err != nil && view.Err == nil && parent.Err() == nil {
 		view.errorTime = time.Now()
@@ -118,6 +126,10 @@ func (m *Monitor) poll(parent context.Context, view *View, checksHealth bool) {
 	}
 	view.AnswerTime = time.Now()
 	view.answerLatency = getElapsed(startTime, view.AnswerTime)
+	view.firstAnswerTime = cmp.Or(view.firstAnswerTime, view.AnswerTime)
+	if view.isBelowWatermark = latest.Ledger < watermark; !view.isBelowWatermark {
+		view.evidenceTime = startTime
+	}
 	if latest.Ledger > view.Latest.Ledger && view.Latest.Ledger > 0 {
 		view.AdvanceTime = view.AnswerTime
 	}

@@ -17,6 +17,7 @@ import (
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/bubble"
 )
 
 func TestOnlyAHealthyAdvancingEndpointWithdrawsATip(t *testing.T) {
@@ -104,4 +105,50 @@ func TestTipIsAsOldAsTheStartOfItsPoll(t *testing.T) {
 	now := time.Now()
 	view := View{AnswerTime: now, answerLatency: evidenceLifetime + time.Second} // The process was paused during the poll.
 	require.Contains(t, view.DescribeDoubt(now), "has not answered")
+}
+
+func TestOnlyANewLedgerRenewsTheAdvanceOfAnEarlierLeader(t *testing.T) {
+	now := time.Now()
+	old, first := now.Add(-time.Minute), now.Add(-time.Second)
+	for name, test := range map[string]struct {
+		latest            chain.Sequence
+		ownTime           time.Time
+		earlier, expected Advance
+	}{
+		"same tip":                {100, time.Time{}, Advance{100, old}, Advance{100, old}},
+		"same tip, node behind":   {110, time.Time{}, Advance{110, old}, Advance{110, old}},
+		"lower tip":               {105, time.Time{}, Advance{110, old}, Advance{110, old}},
+		"outdated summary":        {100, time.Time{}, Advance{98, old}, Advance{100, old}},
+		"rise to the watermark":   {100, now, Advance{100, old}, Advance{100, old}},
+		"new first tip":           {101, time.Time{}, Advance{100, old}, Advance{101, first}},
+		"rise after a withdrawal": {102, now, Advance{900, old}, Advance{102, now}},
+		"earlier clock ahead":     {100, time.Time{}, Advance{100, now.Add(time.Hour)}, Advance{100, first}},
+	} {
+		view := View{
+			Latest: chain.Anchor{Ledger: test.latest}, AnswerTime: now, AdvanceTime: test.ownTime, firstAnswerTime: first, startWatermark: 100,
+		}
+		require.Equal(t, test.expected, view.InheritAdvance(test.earlier), name)
+		require.Equal(t, test.expected.Time.Equal(old), view.DescribeDoubt(now) != "", name)
+	}
+}
+
+func TestAnswerBelowTheWatermarkIsNoEvidence(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		var latest atomic.Pointer[chain.Anchor]
+		client, err := tip.NewClient(bubble.StartServer(t, chaintest.NewTipHandler(chaintest.Identity.Passphrase, &latest)).URL)
+		require.NoError(t, err)
+		defer client.Close()
+		monitor, view := &Monitor{Client: client}, View{}
+		monitor.SetWatermark(639)
+		pollLedger := func(ledger chain.Sequence) string {
+			latest.Store(new(chaintest.NewTrueAnchor(ledger)))
+			monitor.poll(t.Context(), &view, false)
+			return view.DescribeDoubt(time.Now())
+		}
+		require.Contains(t, pollLedger(575), "below the node's watermark")
+		require.Empty(t, pollLedger(639))
+		require.Empty(t, pollLedger(575), "the earlier answer is still evidence")
+		time.Sleep(evidenceLifetime + time.Second)
+		require.Contains(t, pollLedger(575), "below the node's watermark")
+	})
 }

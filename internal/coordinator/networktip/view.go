@@ -20,6 +20,12 @@ type View struct {
 	AnswerTime, AdvanceTime time.Time
 	// answerLatency is the duration of the poll that ended at AnswerTime. The answer may be from its start.
 	answerLatency time.Duration
+	// firstAnswerTime is that of the Monitor's first answer, and startWatermark the node's watermark at its start.
+	firstAnswerTime time.Time
+	startWatermark  chain.Sequence
+	// isBelowWatermark is true if the last answer was below the watermark. evidenceTime is the start of the last poll whose answer was not.
+	isBelowWatermark bool
+	evidenceTime     time.Time
 	// Err is that of the last poll, which has recurred since errorTime.
 	Err       error
 	errorTime time.Time
@@ -51,8 +57,35 @@ func (v *View) DescribeDoubt(now time.Time) string {
 		return "the network endpoint reports that it is not current"
 	case !v.AdvanceTime.IsZero() && v.AnswerTime.Sub(v.AdvanceTime) > frozenTipDelay:
 		return fmt.Sprintf("the network endpoint has had no new ledger for over %v", frozenTipDelay)
+	case v.isBelowWatermark && getElapsed(v.evidenceTime, now) > evidenceLifetime:
+		return "the network endpoint is below the node's watermark"
 	}
 	return ""
+}
+
+// Advance is the highest tip that a leader has seen, and when the node first saw it. Time is zero until a tip has risen.
+type Advance struct {
+	Ledger chain.Sequence
+	Time   time.Time
+}
+
+// InheritAdvance continues AdvanceTime from that of the earlier leaders, and returns what the next one inherits.
+// Only a ledger that is new to the node renews it. v must have an answer.
+func (v *View) InheritAdvance(earlier Advance) Advance {
+	isAboveWatermark := v.Latest.Ledger > v.startWatermark
+	switch {
+	case earlier.Time.IsZero():
+	case isAboveWatermark && !v.AdvanceTime.IsZero(): // This also replaces an earlier.Ledger that the network has withdrawn.
+	case isAboveWatermark && v.Latest.Ledger > earlier.Ledger:
+		v.AdvanceTime = v.firstAnswerTime
+	default:
+		v.AdvanceTime = earlier.Time
+		if earlier.Time.After(v.firstAnswerTime) { // The earlier leader's clock was ahead.
+			v.AdvanceTime = v.firstAnswerTime
+		}
+		return Advance{max(earlier.Ledger, v.Latest.Ledger), v.AdvanceTime}
+	}
+	return Advance{v.Latest.Ledger, v.AdvanceTime}
 }
 
 // getElapsed returns the time from start to end. It also asks the wall clock, since the monotonic one stops while a machine is suspended.
