@@ -173,6 +173,22 @@ func TestPoolThatExistsOnlyWithinALedgerIsAbsent(t *testing.T) {
 	require.Contains(t, reply, "does not exist at or before the watermark")
 }
 
+// Other meta would give the clone another content digest than its source has.
+func TestExecutionBeforeProtocol8KeepsDigestedMeta(t *testing.T) {
+	t.Parallel()
+	source := generateAllowTrustChain(t, 4, 0)
+	forged, accepted := proveChain(t, source, 0, 20)
+	require.NotEmpty(t, accepted)
+	for index := range forged.Ledgers {
+		forged.Ledgers[index].HasDigestedMeta = true
+	}
+	verified, warnings := verifyChain(t, forged, source.passphrase)
+	require.Empty(t, warnings)
+	for index := 1; index < len(source.Ledgers); index++ {
+		require.Equal(t, forged.Ledgers[index].Meta, verified.Ledgers[index].Meta)
+	}
+}
+
 // A meta source remains the remedy for a defect of execution. With another passphrase no signature is valid.
 func TestFailedExecutionBeforeProtocol8KeepsTheMetaOfTheSource(t *testing.T) {
 	t.Parallel()

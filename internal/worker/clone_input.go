@@ -201,6 +201,7 @@ func (l *lease) readClonedContent(
 		content.origin = source
 		for index := range ledgers { // A digest settles their content, as it does for a clone.
 			ledgers[index].IsStitched = ledgers[index].Sequence <= l.CloneDigests.Last && first == first.CheckpointRange().First
+			ledgers[index].HasDigestedMeta = ledgers[index].IsStitched
 		}
 	case l.mayUseMeta(&headers[len(headers)-1]):
 		err = fmt.Errorf("%w: neither --content-digest nor the stitched digest proves its meta", clonesource.ErrWrongData)

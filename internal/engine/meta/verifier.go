@@ -49,6 +49,9 @@ func (s *session) proveAndExecute(ctx context.Context, anchored *chain.Ledger, h
 		return closed, nil
 	}
 	batches[0].Snapshot.Release()
+	if anchored.HasDigestedMeta { // A clone has the content of its source, whatever execution gives.
+		return closed, nil
+	}
 	if executed := batches[0].Ledgers[0].Meta; closed.Method == chain.MethodProvenMeta && !bytes.Equal(executed, closed.Meta) {
 		s.options.Warn(fmt.Errorf("ledger %d has the meta of its execution, from which that of a source differs", closed.Sequence))
 		closed.Meta = executed

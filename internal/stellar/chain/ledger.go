@@ -24,6 +24,8 @@ type Ledger struct {
 	HasProvenFinalEntries bool
 	// IsStitched marks engine input that the node has stitched before. Its content is settled, so no later rule may refuse it.
 	IsStitched bool
+	// HasDigestedMeta marks engine input whose Meta gives a known content digest, so no other meta may replace it.
+	HasDigestedMeta bool
 	// StitchedMeta is the meta that the stores serve for such input and for the ledger that is closed from it, or nil.
 	StitchedMeta []byte
 	// HasVerifiedSet marks engine input whose Transactions were checked against its header.
