@@ -37,11 +37,24 @@ Every tester of a fix found a way around it, or a regression.
 | The prover and the index | 4, of which 1 regression | 23,375 replies through upgrades, power losses and foreign segments, on up to 11 stores |
 | The cold start | 9, of which 4 regressions | About 26,600 watermarks under 175 random steps |
 | The end of history, streams and deposits | 4, of which 1 regression | 37,269 requests under 32 faults; 36,834 records through 1,250 cuts with both SDKs |
+| Clones with a content digest, state files, sponsors and the execution of early ledgers | 1, a regression | 43 clones and restores; 56,739 operations of Horizon; about 21,600 replies under 79 faults during an upgrade |
 
 Each also read the existing tests that those changes had edited. Those that had become weaker were made strict again, except two: the test of an absent file in `objectstore` uses a certificate bundle in place of
 Google's credentials, and the block cache no longer has the method that one test covered.
 
+The last tester also read the changes to the checker and the simulator. One is looser: the simulated operator gives `--unsafe` whenever the 503 asks for it, so a needless demand for it fails no run.
+`drained_stores_return.py` is as strict on the watermark, but must now lower `replicas` before the node has a status. That is a loss of availability.
+
+That tester also saw one upgrade give no reply for 40 s. It was a `sync` of 3652da2 with three stores, killed during the sync and again 0.1 s into its restart. The logs are lost, and 239 similar attempts passed, so the cause is unknown.
+
+No tester has tried the fixes of the last finds: the target of a recovery with several endpoints, commands while the watermark is withheld, a frozen endpoint under a new leader, and the meta of a clone source.
+Nor has one checked the new form of `TestFollowingNodeNeedsItsLeaderToEndHistory`.
+
 Two scripts are not in the repository, because their fixtures have 7 MB. They showed histories that omitted a row during the rebuild of the index, which Go tests now cover.
+
+## Upgrades
+
+`upgrade_matrix.py` passed its 22 cases on 33b82d4d, with nodes of b07d963, 3652da2, ad0d03ff and c11488c6, and backups of the last three. Those of ad0d03ff also passed with `--kill`.
 
 ## What the fixes cost a sync
 

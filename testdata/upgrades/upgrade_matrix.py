@@ -4,13 +4,14 @@
 Usage: upgrade_matrix.py BINARY [--no-trigger] [--engine-none] [--sigterm] [--kill] [BUILD...]
 BUILD names the file ledgersync-BUILD in $OLD_BINARY_DIRECTORY.
 --no-trigger makes BINARY write the nodes too. --sigterm stops mid-sync nodes with SIGTERM and synced ones with SIGKILL; the default is the reverse.
---kill, which needs strace, kills BINARY at each step of the migration and within the conversion of a segment.
+--kill, which needs strace, kills BINARY at each step of the migration and within the conversion of a segment, for ETCD_BUILDS.
 Each build generates its own chain. Answers are compared with those before the upgrade, with those of a node that
 BINARY synced from genesis, and with the generated archive.
 """
 from harness import *
 
-BUILDS = [word for word in sys.argv[2:] if not word.startswith("--")] or ["b07d963", "3b8b471", "3652da2", "ad0d03ff"]
+ETCD_BUILDS = ["b07d963", "3b8b471", "3652da2", "ad0d03ff"]  # Their clusters need the command `upgrade`.
+BUILDS = [word for word in sys.argv[2:] if not word.startswith("--")] or [*ETCD_BUILDS, "c11488c6"]
 OLD_BINARY_DIRECTORY = Path(os.environ["OLD_BINARY_DIRECTORY"]).absolute()
 HAS_META, IS_SIGNAL_SWAPPED = "--engine-none" not in sys.argv, "--sigterm" in sys.argv
 HAS_KILLS = HAS_TRIGGER and "--kill" in sys.argv
@@ -104,9 +105,9 @@ def list_store_names(node: Endpoint) -> list[str]:
     return sorted(store["name"] for store in node.get_status().get("stores", []))
 
 
-def start_old_cluster(name: str, flags: list[object], old_binary: str) -> Cluster:
+def start_old_cluster(name: str, flags: list[object], build: str, old_binary: str) -> Cluster:
     cluster = Cluster(name, *flags, store_count=3, binary=old_binary)
-    if HAS_TRIGGER:
+    if HAS_TRIGGER and build in ETCD_BUILDS:
         peer_address = cluster.get_address("coordinator-0", "peer")
         cluster.extra_flags["c"] = ["--peer-addresses", peer_address, "--peer-listen", peer_address]
     return cluster.start()
@@ -175,6 +176,8 @@ def upgrade_cluster(cluster: Cluster, build: str) -> list[str]:
     """Follows the steps of the changelog, with one directory at a time as on separate machines. Returns the violations."""
     cluster.binary, cluster.extra_flags["c"] = None, []
     violations = []
+    if build not in ETCD_BUILDS:
+        return violations
     run_upgrade(cluster, "store-0")
     if HAS_TRIGGER and build != "ad0d03ff":  # Its directories have no node ID.
         for name in cluster.coordinators + cluster.stores[1:]:
@@ -217,7 +220,7 @@ def check_upgrade(build, old_binary, reference, topology, phase):
         do_HEAD = do_GET
 
     flags = ["--mirror", start_server(MirrorHandler), *reference.flags]
-    node = Node(name, *flags, "--stores", 2, binary=old_binary) if topology == "sync" else start_old_cluster(name, flags, old_binary)
+    node = Node(name, *flags, "--stores", 2, binary=old_binary) if topology == "sync" else start_old_cluster(name, flags, build, old_binary)
     status = node.require_synced() if phase == "synced" else node.wait_for_status(lambda status: status["watermark"] >= 511)
     require(status, f"{name} has not reached ledger 511")
     old_answers = fetch_answers(node.url, reference.paths, status["watermark"])
@@ -235,7 +238,8 @@ def check_upgrade(build, old_binary, reference, topology, phase):
         is_released.set()
     old_commands = list_old_commands(node, flags)
     violations = [] if topology == "sync" else upgrade_cluster(node, build)
-    interrupt_first_starts(node, flags, build)
+    if build in ETCD_BUILDS:
+        interrupt_first_starts(node, flags, build)
     node.start(*flags, "--stores", 2) if topology == "sync" else node.start()
     first_watermark = (node.wait_for_status(bool) or {}).get("watermark", -1)
     is_released.set()
