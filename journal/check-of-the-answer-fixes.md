@@ -48,9 +48,20 @@ The last tester also read the changes to the checker and the simulator. One is l
 That tester also saw one upgrade give no reply for 40 s. It was a `sync` of 3652da2 with three stores, killed during the sync and again 0.1 s into its restart. The logs are lost, and 239 similar attempts passed, so the cause is unknown.
 
 No tester has tried the fixes of the last finds: the target of a recovery with several endpoints, commands while the watermark is withheld, a frozen endpoint under a new leader, and the meta of a clone source.
-Nor has one checked the new form of `TestFollowingNodeNeedsItsLeaderToEndHistory`.
+
+Another model read `TestFollowingNodeNeedsItsLeaderToEndHistory`. It no longer requires an answer while the leader is paused, since [that answer was the bug](end-of-history.md#limits). Its check of the condition after 6 s had been lost, and is restored.
 
 Two scripts are not in the repository, because their fixtures have 7 MB. They showed histories that omitted a row during the rebuild of the index, which Go tests now cover.
+
+## Every script
+
+All 403 scripts ran once on 33b82d4d, 20 at a time beside the gate. 354 of the 355 for fixed bugs passed.
+
+| Script | Result |
+|---|---|
+| `limits/public_mix_exceeds_worker_budget.py` | Failed with 130 MiB of 128, in 2 of 551 samples, at a load of about 60. A second run had 112 MiB, and c11488c6 beside it 122. The cause was not searched for |
+| `consensus/resignation_starves_reachable_coordinator.py`, open | Its setup timed out, since a new node now waits for all its coordinators. It now starts them all and restarts one, and shows its bug again. Another model found it as strict |
+| `mainjob/slow_store_link_delays_sync.py`, open | Did not show its bug, because the load had slowed its control fivefold. It does on a quiet machine |
 
 ## Upgrades
 

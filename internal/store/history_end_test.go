@@ -139,6 +139,8 @@ func TestFollowingNodeNeedsItsLeaderToEndHistory(t *testing.T) {
 		s, _ := startSyncedStore(t, true)
 		s.cluster.local.setPaused(true)
 		time.Sleep(6 * time.Second)
+		_, err := s.reader.GetCondition(t.Context())
+		requireError(t, err, reader.ErrUnavailable)
 		end := s.findHistoryEnd()
 		require.Contains(t, end.Doubt, "no leading coordinator")
 		require.EqualValues(t, 63, end.Watermark.Ledger)
