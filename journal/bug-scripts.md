@@ -316,8 +316,8 @@ So did the 222 other scripts that ran on that commit, in two groups. Most of `ba
 | Script | Change |
 |---|---|
 | `consensus/catalog_between_drain_and_replacement.py` | It no longer adds the new store to `store_names` |
-| `consensus/outdated_members_file.py` | The same. If the addition is refused while the only store is dead, that store runs until it is accepted |
-| `consensus/moved_coordinator_address.py` | It also tries `--unsafe` |
+| `consensus/outdated_members_file.py` | The same. If the addition is refused while the only store is dead, that store runs until it is accepted. This weakens the trigger, since that store can then learn of its replacement |
+| `consensus/moved_coordinator_address.py` | `moved_coordinator_address_with_unsafe_removal.py` also tries `--unsafe`. At first the script itself always did, which a reviewer found to drop the unforced case |
 | `consensus/half_of_the_stores_confirm_old_leader.py` | With `--unsafe` the side must continue. `unsafe_removal_of_paused_half_answers_stale.py` runs that, and is an expected failure |
 | `drains/removal_of_replaced_store.py --old-configuration` | It passes, and `consensus/k1_removal_after_restore_lowers_watermark.py` runs that case by default |
 | `consensus/half_of_the_stores_confirm_replaced_coordinators.py` | Empty disks and a removal take a majority, which now needs `--unsafe`. The side must still continue |

@@ -2,7 +2,7 @@
 """B7, W1: a coordinator's address moves to a new process while the former one runs, so two lead.
 
 A proxy stands for the host name: new connections reach c00, and existing ones stay with c0. s0 and w0 restart,
-and the operator tries to continue without s1 and s2, also with --unsafe. --no-trigger then kills c0.
+and the operator tries to continue without s1 and s2. --unsafe then forces their removal. --no-trigger then kills c0.
 Expected: no lower watermark, and c00 leads once c0 has ended.
 """
 from harness import *
@@ -20,8 +20,9 @@ def main() -> bool:
     cluster.start("c00", flags=["--internal-listen", cluster.get_address("c00-listen")])
     cluster.start("s0", "w0")
     watermark = continue_without(cluster, ["s1", "s2"], "s0", watermark)
-    cluster.run_admin("member", "remove", "--lost", "--unsafe", "s1", "s2")
-    watermark = continue_without(cluster, ["s1", "s2"], "s0", watermark)
+    if "--unsafe" in sys.argv:
+        cluster.run_admin("member", "remove", "--lost", "--unsafe", "s1", "s2")
+        watermark = max(watermark, continue_without(cluster, ["s1", "s2"], "s0", watermark))
     if not HAS_TRIGGER:
         cluster.kill("c0")
     if check_watermark_fall(cluster, watermark, "s1", 12):
