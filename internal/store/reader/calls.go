@@ -107,7 +107,9 @@ func (o operation[Request, Reply]) servePeer(ctx context.Context, r *Reader, env
 		return nil, err
 	}
 	defer r.options.TakeCredit()()
+	startTime := time.Now()
 	endRead, err := r.reservePeerMemory(ctx, local, request)
+	r.logSlowStep("peer_memory", o.name, "", startTime, err)
 	if err != nil {
 		return nil, err
 	}
@@ -200,6 +202,7 @@ func requestReply[Reply any](ctx context.Context, r *Reader, target *peer, proce
 	envelope, covered := target.addressTo(template)
 	startTime := time.Now()
 	reply, err := transport.Call[peerRequest, peerReply[Reply]](ctx, r.httpClient, target.Address, procedure, envelope)
+	r.logSlowStep("call", envelope.Operation, target.Name, startTime, err)
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		target.markFailed()
 	}
@@ -232,6 +235,7 @@ func (c *peerCalls[Reply]) start(targets []*peer) {
 			}
 			// This also runs for a reply that another peer has overtaken, which nothing receives.
 			target.latency.addSample(startTime)
+			c.reader.logSlowStep("call", c.envelope.Operation, target.Name, startTime, err)
 			c.reader.options.ObserveWait(WaitSmallCall, time.Since(startTime))
 			c.arrivals <- arrival[Reply]{peer: target, covered: covered, startTime: startTime, encoded: reply, err: err}
 		})

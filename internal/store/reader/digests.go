@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -87,6 +88,7 @@ func (r *Reader) readCheckpointDigest(ctx context.Context, checkpointIndex int) 
 	if digest, isKnown := log.GetDigest(checkpointIndex); isKnown {
 		return digest, nil
 	}
+	defer r.logSlowStep("digest", "", "", time.Now(), nil)
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	for _, source := range r.listDigestSources() {

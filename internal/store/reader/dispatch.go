@@ -57,13 +57,15 @@ func (r *Reader) explainMiss(local *localStore, sequence chain.Sequence, cause e
 }
 
 // runAttempts calls attempt until it returns nil. attempt must return by its deadline.
-func (r *Reader) runAttempts(ctx context.Context, attempt func(local *localStore, deadline time.Time) error) error {
+func (r *Reader) runAttempts(ctx context.Context, operationName string, attempt func(local *localStore, deadline time.Time) error) error {
 	local, err := r.getLocal()
 	if err != nil {
 		return err
 	}
 	start := time.Now()
 	err = attempt(local, start.Add(firstAttemptTimeout))
+	firstErr := err
+	defer func() { r.logSlowStep("attempts", operationName, "", start, firstErr) }()
 	var previousErr error
 	for retryCount := 0; err != nil && ctx.Err() == nil && time.Since(start) < readTimeout; retryCount++ {
 		// A mark can arrive between a miss and explainMiss, so the first miss without errDelayed is not final.
@@ -93,7 +95,7 @@ func selectCause(previous, next error) error {
 
 // route executes the operation on one store that holds the ledger sequence.
 func (o operation[Request, Reply]) route(ctx context.Context, r *Reader, sequence chain.Sequence, request *Request) (reply *Reply, err error) {
-	err = r.runAttempts(ctx, func(local *localStore, deadline time.Time) (err error) {
+	err = r.runAttempts(ctx, o.name, func(local *localStore, deadline time.Time) (err error) {
 		readLocal := func() (*Reply, error) { return o.execute(execution{ctx: ctx, reader: r, localStore: local}, request) }
 		if reply, err = readLocal(); err == nil {
 			return nil
@@ -193,7 +195,7 @@ func (o operation[Request, Reply]) search(ctx context.Context, r *Reader, requir
 	if required.Count() == 0 {
 		return nil
 	}
-	return r.runAttempts(ctx, func(local *localStore, deadline time.Time) error {
+	return r.runAttempts(ctx, o.name, func(local *localStore, deadline time.Time) error {
 		attempt := searchAttempt[Request, Reply]{operation: o, request: request, merge: merge, required: required}
 		err := attempt.run(ctx, r, local, deadline)
 		required = attempt.required

@@ -261,6 +261,7 @@ var (
 func (o operation[Request, Reply]) poll(ctx context.Context, r *Reader, request *Request, merge mergeFunc[Reply]) {
 	if local := r.local.Load(); local != nil {
 		attempt := searchAttempt[Request, Reply]{operation: o, request: request, merge: merge, required: allLedgers}
-		_ = attempt.run(ctx, r, local, time.Now().Add(locateTimeout))
+		startTime := time.Now()
+		r.logSlowStep("poll", o.name, "", startTime, attempt.run(ctx, r, local, startTime.Add(locateTimeout)))
 	}
 }

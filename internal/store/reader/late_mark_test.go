@@ -17,7 +17,7 @@ func TestReadSucceedsIfTheMarkArrivesDuringAnyMiss(t *testing.T) {
 		for _, isMarkedInTheEnd := range []bool{true, false} {
 			synctest.Test(t, func(t *testing.T) {
 				attemptCount := 0
-				err := r.runAttempts(t.Context(), func(*localStore, time.Time) error {
+				err := r.runAttempts(t.Context(), "", func(*localStore, time.Time) error {
 					attemptCount++
 					switch {
 					case attemptCount <= unmarkedCount:

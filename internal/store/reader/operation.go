@@ -118,10 +118,13 @@ type outcome[Reply any] struct {
 
 // callLocal executes the operation on an index snapshot of this store.
 func (o operation[Request, Reply]) callLocal(ctx context.Context, r *Reader, local *localStore, request *Request) (result outcome[Reply]) {
+	startTime := time.Now()
 	snapshot := local.segments.AcquireIndex()
 	defer snapshot.Release()
+	r.logSlowStep("index_snapshot", o.name, "", startTime, nil)
 	if result.coverage, result.err = local.getCoverage(snapshot); result.err == nil {
 		result.reply, result.err = o.execute(execution{ctx, r, local, snapshot}, request)
 	}
+	r.logSlowStep("execution", o.name, "", startTime, result.err)
 	return result
 }

@@ -25,6 +25,7 @@ func (r *Reader) acceptWatermark(ledger chain.Sequence) {
 	if r.local.Load() == nil {
 		return // It has nothing to serve.
 	}
+	defer r.logSlowStep("reported_write", "", "", time.Now(), nil)
 	state, w := r.options.State, &r.reportedWriter
 	for state.GetSnapshot().Committed < ledger {
 		w.mutex.Lock()

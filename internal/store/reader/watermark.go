@@ -124,6 +124,7 @@ func (r *Reader) readRecord(ctx context.Context) (*protocol.Record, error) {
 	resume, startTime := admission.Suspend(ctx), time.Now()
 	record, err := r.options.Group.Read(ctx)
 	r.options.ObserveWait(WaitQuorum, time.Since(startTime))
+	r.logSlowStep("quorum", "", "", startTime, err)
 	resume()
 	if err != nil {
 		return nil, fmt.Errorf("%w: no quorum confirmed the watermark: %w", ErrUnavailable, err)
