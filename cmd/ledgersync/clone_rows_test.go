@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,7 +18,10 @@ import (
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
@@ -135,6 +140,11 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, _ := prepareUnprovenNode(t, source, test.forge)
+			isForged := name != "true merges and no mirror"
+			var marksPath string
+			if isForged { // Otherwise the store's background proof may replace the segment before replay and verify have read it.
+				marksPath = writeMergeProofMarks(t, filepath.Join(directory, "store-0"), 703, 767)
+			}
 			upgraded := startNodeIn(t, directory, "", test.sourceArgument, trustedHashes)
 			status := upgraded.waitForStatus(t, "the end of the sync", func(status *protocol.Status) bool {
 				if status.Halt != nil {
@@ -146,13 +156,40 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 				t.Fatalf("expected the edited segment in the node, actual provenance %+v:\n%s", status.Provenance, upgraded.output.String())
 			}
 			startCommand(t, "verify", "--node", upgraded.url).requireExit(t, exitSuccess)
-			if name != "true merges and no mirror" { // Its state files have no proof before ledger 1024.
+			if isForged { // The true state files have no proof before ledger 1024.
+				upgraded.stopGracefully(t)
+				require.NotContains(t, readTextFile(t, filepath.Join(directory, "logs", "store-0.log")), "is damaged")
+				require.NoError(t, os.Remove(marksPath))
+				upgraded = startNodeIn(t, directory, "", test.sourceArgument, trustedHashes)
 				requireTrueStateFile(t, source.ArchiveDirectory, upgraded.url, 767)
 				requireTrueStateFile(t, source.ArchiveDirectory, upgraded.url, 703)
+				upgraded.waitForLedger(t, 1023)
+				startCommand(t, "verify", "--node", upgraded.url).requireExit(t, exitSuccess)
 			}
 			startCommand(t, "scan", upgraded.url+"/archive", trustedHashes).requireExit(t, exitSuccess)
 		})
 	}
+}
+
+// writeMergeProofMarks records the state files of checkpoints, which are in the last segment of storeDirectory, as proven.
+// It returns the path of the marks.
+func writeMergeProofMarks(t *testing.T, storeDirectory string, checkpoints ...chain.Sequence) string {
+	paths := listStoreSegments(t, storeDirectory)
+	content := strings.NewReader(readTextFile(t, paths[len(paths)-1]))
+	reader, err := segment.Open(content, content.Size())
+	require.NoError(t, err)
+	var marks []chain.SegmentID
+	for _, checkpoint := range checkpoints {
+		file, err := reader.OpenFile(archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint})
+		require.NoError(t, err)
+		digest := sha256.New()
+		_, err = io.Copy(digest, file)
+		require.NoError(t, err)
+		marks = append(marks, chain.SegmentID{Range: checkpoint.CheckpointRange(), Digest: binary.BigEndian.Uint64(digest.Sum(nil))})
+	}
+	const fileName = "proven-merges"
+	require.NoError(t, statefile.WriteSegmentIDs(vfs.OS{}, storeDirectory, fileName, "", marks))
+	return filepath.Join(storeDirectory, fileName)
 }
 
 // prepareUnprovenNode returns a stopped node at ledger 767 and its arguments. An earlier release has cloned its last segment, and forge edits the last two state files.
