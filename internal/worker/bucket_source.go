@@ -21,7 +21,7 @@ const firstSharedLevel = 6
 
 // bucketHome is how a bucket reaches a worker.
 type bucketHome struct {
-	key uint64 // for protocol.RankStores
+	key uint64 // for storeclient.ListBucketRoutes
 	// isShared is true if a store should fetch it from the mirrors, once for all workers.
 	isShared bool
 	// commitCheckpoint is that of storeclient.BucketRoute.

@@ -154,7 +154,7 @@ func (d *deepSource) GetProtocolVersion(ledger chain.Sequence) (uint32, error) {
 
 // OpenScanned implements bucketlist.DeepSource.
 func (d *deepSource) OpenScanned(position bucketlist.Position, hash chain.Hash) bucketlist.RemoteParts {
-	return remoteParts{d.openPart(deeplevels.Part{Position: position, Hash: hash})}
+	return scannedBucket{d.openPart(deeplevels.Part{Position: position, Hash: hash})}
 }
 
 // OpenParts implements bucketlist.DeepSource.

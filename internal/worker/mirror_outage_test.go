@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -47,11 +46,11 @@ func newOutageFixture(t *testing.T, transientTimeout time.Duration) *outageFixtu
 	for _, name := range []string{"a", "b"} {
 		w.stores = append(w.stores, protocol.StoreInfo{Member: protocol.Member{Name: name}, Connected: true, Writable: true})
 	}
-	for rank, member := range protocol.RankStores(w.stores, 0) {
-		store := &w.stores[slices.IndexFunc(w.stores, func(store protocol.StoreInfo) bool { return store.Name == member.Name })]
+	for rank := range uint64(2) {
+		store := &w.stores[(f.lease.getHomeKey(0)+rank)%2]
 		store.Address = base.serve(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 			if f.canFetch[rank].Load() {
-				writeAnswer(response, "", 0)
+				writeAnswer(response, "")
 				return
 			}
 			f.failureCount.Add(1)
@@ -62,7 +61,7 @@ func newOutageFixture(t *testing.T, transientTimeout time.Duration) *outageFixtu
 }
 
 func (f *outageFixture) loadBucket() error {
-	_, err := (&remoteBucket{}).query(f.lease, nil)
+	_, err := (&remoteBucket{}).query(f.lease.ctx, f.lease, new(lookupRound), nil)
 	return err
 }
 
@@ -103,7 +102,7 @@ func TestLongAttemptIsNotALongFailure(t *testing.T) {
 		w := &worker{}
 		retries := w.startRetries(problemLookup)
 		time.Sleep(10 * problemDelay)
-		retries.waitAfter(context.Background(), nil, errRankingChanged)
+		retries.waitAfter(context.Background(), nil, errRouteChanged)
 		requireEqual(t, "problems after one failure", 0, len(w.problems.listProblems()))
 		time.Sleep(problemDelay)
 		retries.waitAfter(context.Background(), nil, errNoConnectedStore)

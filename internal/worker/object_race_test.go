@@ -112,7 +112,7 @@ func (f *raceFixture) newHandler(rank int, bytesPerSecond float64) http.HandlerF
 			return
 		}
 		_ = segment.EncodeWrites(response, func(reply io.Writer) error {
-			_, err := reply.Write(storeclient.AppendAnswerHeader(nil, chain.Hash{}, 2*racedObjectBytes, 0))
+			_, err := reply.Write(storeclient.AppendAnswerHeader(nil, chain.Hash{}, 2*racedObjectBytes))
 			return err
 		})
 	}
@@ -139,12 +139,13 @@ func TestLaggingCopyOfAnObjectIsReplacedByAFasterOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Run(t, func(t *bubble.T) {
 				f, bucket := newRaceFixture(t, test.bytesPerSecond, test.zones), &remoteBucket{}
+				bucket.holder.state.address = protocol.RankStores(f.lease.worker.stores, 0)[0].Address
 				bucket.startObjectPreparation(f.lease)
 				<-bucket.preparation.Load().done
 				if duration := time.Since(f.startTime); duration > test.maxDuration+2*time.Second {
 					t.Errorf("expected the replicas within %v, actual %v", test.maxDuration, duration)
 				}
-				_, err := bucket.query(f.lease, nil) // The writer of the segment waits for the size.
+				_, err := bucket.query(f.lease.ctx, f.lease, new(lookupRound), nil) // The writer of the segment waits for the size.
 				require.NoError(t, err)
 				u := &replicaUpload{lease: f.lease, preferred: waitForObjects(t.Context(), []*remoteBucket{bucket})}
 				var ranks []int

@@ -2,9 +2,9 @@ package worker
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -22,22 +22,21 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// lookupFixture is a bucket that takes a second to load, on two stores, each of which answers with its name. The second needs isLoaded.
+// lookupFixture is a bucket on two stores, each of which answers with its name. The second needs isLoaded.
 type lookupFixture struct {
 	t           *bubble.T
 	lease       *lease
 	bucket      *remoteBucket
 	isLoading   atomic.Bool
-	queueTime   atomic.Int64
+	delay       atomic.Int64 // of each answer of the first store
 	silentCount atomic.Int32
 	isLoaded    chan struct{}
 	firstName   string
 	failsMerges atomic.Bool
-	loadedBytes atomic.Int64 // at the first store
-	// partialBytes is the progress of the second store's load.
-	partialBytes atomic.Int64
-	// isUrgent is whether the last request to the second store was not in the background.
-	isUrgent atomic.Bool
+	// firstError and secondError, once set, are the replies of those stores.
+	firstError, secondError atomic.Pointer[error]
+	// secondParameters are those of the last request to the second store.
+	secondParameters atomic.Pointer[url.Values]
 }
 
 func newLookupFixture(t *bubble.T) *lookupFixture {
@@ -57,7 +56,7 @@ func newLookupFixture(t *bubble.T) *lookupFixture {
 	for _, name := range []string{"a", "b"} {
 		w.stores = append(w.stores, protocol.StoreInfo{Member: protocol.Member{Name: name}, Connected: true, Writable: true})
 	}
-	f.firstName = protocol.RankStores(w.stores, 0)[0].Name
+	f.firstName = w.stores[f.lease.getHomeKey(0)%2].Name
 	for index := range w.stores {
 		handler := f.serveSecond
 		if w.stores[index].Name == f.firstName {
@@ -71,25 +70,16 @@ func newLookupFixture(t *bubble.T) *lookupFixture {
 	return f
 }
 
-func writeAnswer(response http.ResponseWriter, records string, queueTime time.Duration) {
+func writeAnswer(response http.ResponseWriter, records string) {
 	_ = segment.EncodeWrites(response, func(reply io.Writer) error {
 		_, err := reply.Write(
-			append(storeclient.AppendAnswerHeader(nil, chain.Hash{}, int64(time.Second/loadTimePerByte), queueTime), records...),
+			append(storeclient.AppendAnswerHeader(nil, chain.Hash{}, 1), records...),
 		)
 		return err
 	})
 }
 
 func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.Request) {
-	switch storeclient.BucketScope(request.URL.Query().Get(storeclient.ScopeParameter)) {
-	case storeclient.ScopeProgress:
-		_, _ = fmt.Fprint(response, f.loadedBytes.Load())
-		return
-	case storeclient.ScopeStatus:
-		_, _ = fmt.Fprint(response, storeclient.BucketComplete)
-		return
-	default:
-	}
 	if _, _ = io.Copy(io.Discard, request.Body); f.silentCount.Add(-1) >= 0 {
 		<-request.Context().Done()
 		return
@@ -98,25 +88,28 @@ func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.R
 		http.Error(response, "the store of a part did not answer", http.StatusServiceUnavailable)
 		return
 	}
-	writeAnswer(response, "first", time.Duration(f.queueTime.Load()))
+	if err := f.firstError.Load(); err != nil {
+		storeclient.WriteError(response, *err)
+		return
+	}
+	for end := time.Now().Add(time.Duration(f.delay.Load())); time.Now().Before(end) && request.Context().Err() == nil; {
+		time.Sleep(transport.KeepAliveInterval / 5)
+		response.WriteHeader(http.StatusProcessing)
+	}
+	writeAnswer(response, "first")
 }
 
 func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.Request) {
-	switch storeclient.BucketScope(request.URL.Query().Get(storeclient.ScopeParameter)) {
-	case storeclient.ScopeProgress:
-		_, _ = fmt.Fprint(response, f.partialBytes.Load())
+	if err := f.secondError.Load(); err != nil {
+		storeclient.WriteError(response, *err)
 		return
-	case storeclient.ScopeStatus:
-		_, _ = fmt.Fprint(response, storeclient.BucketLoading)
-		return
-	default:
 	}
-	f.isUrgent.Store(!request.URL.Query().Has(storeclient.BackgroundParameter))
+	f.secondParameters.Store(new(request.URL.Query()))
 	f.isLoading.Store(true)
 	for {
 		select {
 		case <-f.isLoaded:
-			writeAnswer(response, "second", 0)
+			writeAnswer(response, "second")
 			return
 		case <-request.Context().Done():
 			return
@@ -127,7 +120,7 @@ func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.
 }
 
 func (f *lookupFixture) getAnswer() string {
-	answer, err := f.bucket.query(f.lease, make([]byte, 8))
+	answer, err := f.bucket.query(f.t.Context(), f.lease, new(lookupRound), make([]byte, 8))
 	require.NoError(f.t, err)
 	return string(answer)
 }
@@ -137,64 +130,92 @@ func (f *lookupFixture) requireAnswer(expected string) {
 	requireEqual(f.t, "store that answered", expected, f.getAnswer())
 }
 
-func TestLookupsLeaveAnOverloadedStoreOnceTheSecondHasTheBucket(t *testing.T) {
+func TestLookupsLeaveALateStoreOnceTheSecondHasTheBucket(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
 		f := newLookupFixture(t)
-		f.queueTime.Store(int64(400 * time.Millisecond))
+		f.delay.Store(int64(600 * time.Millisecond))
 		f.requireAnswer("first")
 		f.requireAnswer("first")
-		requireEqual(t, "the second store loads before the queries have waited as long", false, f.bucket.isMoving.Load() || f.isLoading.Load())
+		requireEqual(t, "the second store loads before the lookups have been late for maxLateTime", false, f.isLoading.Load())
 		f.requireAnswer("first")
 		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
-		requireEqual(t, "the load is urgent", false, f.isUrgent.Load())
+		requireEqual(t, "avoided store", f.bucket.holder.getAddress(), f.secondParameters.Load().Get(storeclient.AvoidedParameter))
 		f.requireAnswer("first")
 		close(f.isLoaded)
 		testutil.WaitUntil(t, "the second store answers", func() bool { return f.getAnswer() == "second" })
 	})
 }
 
-func TestLookupsStayWhileTheSecondStoreIsOverloadedToo(t *testing.T) {
+func TestLookupsStayAtAStoreThatIsOnlySometimesLate(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
 		f := newLookupFixture(t)
-		f.queueTime.Store(int64(400 * time.Millisecond))
-		routes, _ := f.bucket.listRoutes(f.lease, nil)
-		for range 10 {
-			f.lease.worker.storeQueues.recordQueueTime(routes[1].Address, 300*time.Millisecond)
+		for index := range 20 {
+			f.delay.Store(int64(index%2) * int64(time.Second))
 			f.requireAnswer("first")
+			time.Sleep(time.Millisecond)
 		}
-		requireEqual(t, "the second store loads", false, f.bucket.isMoving.Load())
-		time.Sleep(queueSampleTimeout)
-		f.requireAnswer("first")
-		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+		requireEqual(t, "the second store loads", false, f.isLoading.Load())
 	})
 }
 
-func TestNewChunkAsksTheStoreThatHasTheBucketAfterTheRankingChanges(t *testing.T) {
-	for loadedBytes, expected := range map[int64]string{0: "second", 1 << 30: "first"} {
-		bubble.Run(t, func(t *bubble.T) {
-			f := newLookupFixture(t)
-			f.loadedBytes.Store(loadedBytes)
-			close(f.isLoaded)
-			stores := slices.Clone(f.lease.worker.stores)
-			other := slices.IndexFunc(stores, func(store protocol.StoreInfo) bool { return store.Name != f.firstName })
-			stores[other].Groups = []protocol.GroupMembership{{Weight: 1}}
-			f.lease.worker.mutex.Lock()
-			f.lease.worker.stores = stores
-			f.lease.worker.mutex.Unlock()
-			f.bucket = &remoteBucket{}
-			f.requireAnswer(expected)
-		})
-	}
+func TestLookupStaysWhileMostStoresAreLate(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f, round := newLookupFixture(t), new(lookupRound)
+		f.delay.Store(int64(time.Minute))
+		round.beginRequest("c")
+		round.beginRequest("d")
+		round.beginRequest("e")()
+		answer, err := f.bucket.query(t.Context(), f.lease, round, make([]byte, 8))
+		require.NoError(t, err)
+		requireEqual(t, "store that answered", "first", string(answer))
+		requireEqual(t, "the second store loads", false, f.isLoading.Load())
+	})
+}
+
+func TestSlowStoreDelaysALookupLessThanASilentOne(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f, startTime := newLookupFixture(t), time.Now()
+		f.delay.Store(int64(time.Hour))
+		close(f.isLoaded)
+		f.requireAnswer("second")
+		require.Less(t, time.Since(startTime), storeclient.DefaultStallTimeout)
+	})
+}
+
+func TestBucketIsAbsentOnlyIfEveryStoreSaysSo(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		close(f.isLoaded)
+		f.bucket = &remoteBucket{}
+		f.firstError.Store(&storeclient.ErrNotFound)
+		f.requireAnswer("second")
+		f.secondError.Store(&storeclient.ErrNotFound)
+		_, err := f.bucket.query(t.Context(), f.lease, new(lookupRound), nil)
+		require.ErrorIs(t, err, storeclient.ErrNotFound)
+	})
+}
+
+func TestNewChunkAsksTheSameStoreAfterTheGroupsChange(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		close(f.isLoaded)
+		stores := slices.Clone(f.lease.worker.stores)
+		other := slices.IndexFunc(stores, func(store protocol.StoreInfo) bool { return store.Name != f.firstName })
+		stores[other].Groups = []protocol.GroupMembership{{Weight: 1}}
+		f.lease.worker.mutex.Lock()
+		f.lease.worker.stores = stores
+		f.lease.worker.mutex.Unlock()
+		f.bucket = &remoteBucket{}
+		f.requireAnswer("first")
+	})
 }
 
 func TestEachBucketIsAskedIfAMergedQueryFails(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
 		f := newLookupFixture(t)
-		f.bucket.replayer = new(replayer)
-		f.bucket.replayer.lease.Store(f.lease)
 		for failsMerges, expected := range map[bool]string{false: "first", true: "first first"} {
 			f.failsMerges.Store(failsMerges)
-			answers, err := remoteParts{f.bucket, f.bucket}.queryMerged(f.lease, make([]byte, 8))
+			answers, err := stagedParts{{bucket: f.bucket}, {bucket: f.bucket}}.queryMerged(f.lease, make([]byte, 8))
 			require.NoError(t, err)
 			requireEqual(t, "answers", expected, string(bytes.Join(answers, []byte(" "))))
 		}
@@ -207,7 +228,7 @@ func TestLookupDoesNotWaitForALoadAfterOneStall(t *testing.T) {
 		f.silentCount.Store(1)
 		f.requireAnswer("first")
 		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
-		requireEqual(t, "the load is urgent", true, f.isUrgent.Load())
+		requireEqual(t, "the load is urgent", true, !f.secondParameters.Load().Has(storeclient.BackgroundParameter))
 	})
 }
 
@@ -248,30 +269,11 @@ func TestFirstLookupStopsWaitingForALoadOnceTheFirstStoreIsListed(t *testing.T) 
 		f.setFirstListed(false)
 		answers := make(chan string, 1)
 		go func() {
-			answer, _ := f.bucket.query(f.lease, nil)
+			answer, _ := f.bucket.query(t.Context(), f.lease, new(lookupRound), nil)
 			answers <- string(answer)
 		}()
 		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
 		f.setFirstListed(true)
-		requireEqual(t, "store that answered", "first", <-answers)
-	})
-}
-
-// A store whose disk blocks during a load keeps its progress, and sends keep-alives for as long as that lasts.
-func TestFirstLookupDoesNotReturnToAnUnfinishedLoadAfterTheRankingChanges(t *testing.T) {
-	bubble.Run(t, func(t *bubble.T) {
-		f := newLookupFixture(t)
-		f.bucket = &remoteBucket{}
-		f.setFirstListed(false)
-		answers := make(chan string, 1)
-		go func() {
-			answer, _ := f.bucket.query(f.lease, nil)
-			answers <- string(answer)
-		}()
-		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
-		f.partialBytes.Store(1 << 20)
-		f.setFirstListed(true)
-		testutil.WaitUntil(t, "a store answers", func() bool { return len(answers) > 0 })
 		requireEqual(t, "store that answered", "first", <-answers)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,7 +84,8 @@ func (b *remoteBucket) checkNeedsObject(l *lease) (bool, error) {
 
 // getSourceAddress returns the store that has the bucket or is asked first for it, or "" if no store is connected.
 func (b *remoteBucket) getSourceAddress(l *lease) string {
-	if routes, _ := b.listRoutes(l, b.lastAddress.Load()); len(routes) > 0 {
+	connected, _ := b.listConnectedRoutes(l)
+	if routes := moveToFront(connected, b.holder.getAddress()); len(routes) > 0 {
 		return routes[0].Address
 	}
 	return ""
@@ -100,11 +102,13 @@ func (b *remoteBucket) getRacedObject(l *lease, sourceAddress string) *racedObje
 // replicateObject makes one attempt to give the object to the stores of the segment's group or their rivals. It returns those, or nil.
 func (b *remoteBucket) replicateObject(ctx context.Context, l *lease) []protocol.Member {
 	sourceAddress := b.getSourceAddress(l)
-	u := &replicaUpload{lease: l, key: l.getHomeKey(b.id.Checkpoint), object: b.getRacedObject(l, sourceAddress)}
+	u := &replicaUpload{lease: l, key: l.getPlacementKey(b.id.Checkpoint), object: b.getRacedObject(l, sourceAddress)}
 	u.send = func(ctx context.Context, address string, isRival bool, _ func()) error {
 		return b.requestObject(ctx, l, address, sourceAddress, isRival)
 	}
-	stores := u.chooseStores(ctx, u.listGroups)
+	stores := u.chooseStores(ctx, func(stores []protocol.StoreInfo, replicaCount int) [][]protocol.Member {
+		return preferGroupWith(u.listGroups(stores, replicaCount), sourceAddress)
+	})
 	u.holders = append(u.holders, stores...)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, store := range stores {
@@ -114,6 +118,16 @@ func (b *remoteBucket) replicateObject(ctx context.Context, l *lease) []protocol
 		return nil
 	}
 	return u.holders
+}
+
+// preferGroupWith returns the first of groups that has the store at address, which saves one transfer of an object, or else groups.
+func preferGroupWith(groups [][]protocol.Member, address string) [][]protocol.Member {
+	for _, group := range groups {
+		if slices.ContainsFunc(group, func(store protocol.Member) bool { return store.Address == address }) {
+			return [][]protocol.Member{group}
+		}
+	}
+	return groups
 }
 
 // requestObject has the store at address encode the object if it is the source, and otherwise copy it from there.
@@ -161,13 +175,18 @@ func (b *remoteBucket) produceObject(ctx context.Context, l *lease, address stri
 	err := b.requestObject(ctx, l, address, b.getSourceAddress(l), isRival)
 	// A load would not help a store that is full or silent.
 	if err != nil && !isRival && !errors.Is(err, storeclient.ErrDiskFull) && !errors.Is(err, storeclient.ErrStalled) {
-		if _, err = l.worker.storeClient.QueryBucket(ctx, b.getRouteTo(address), b.id.Hash, nil); err == nil {
+		route := storeclient.BucketRoute{Address: address, CommitCheckpoint: b.getCommitCheckpoint()}
+		if holder := b.holder.getAddress(); holder != address {
+			route.PeerAddress = holder
+		}
+		if _, err = l.worker.storeClient.QueryBucket(ctx, route, b.id.Hash, nil); err == nil {
 			_, err = l.worker.storeClient.ProduceObject(ctx, address, "", b.id.String())
 		}
 	}
 	if errors.Is(err, storeclient.ErrMirrorsUnavailable) {
 		// The next attempt copies the object from the store that answers.
-		if _, err := b.query(b.replayer.lease.Load(), nil); err != nil {
+		present := b.replayer.lease.Load()
+		if _, err := b.query(present.ctx, present, new(lookupRound), nil); err != nil {
 			return fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
 		}
 	}

@@ -92,7 +92,7 @@ func TestSegmentsAfterARemoteObjectDoNotWaitForItsLoad(t *testing.T) {
 			if keepAlive.Stop(); strings.HasPrefix(request.URL.Path, storeclient.ObjectsPath) {
 				_, _ = io.WriteString(response, "1")
 			} else {
-				_ = segment.EncodeFile(response, bytes.NewReader(storeclient.AppendAnswerHeader(nil, hash, bucketBytes, 0)))
+				_ = segment.EncodeFile(response, bytes.NewReader(storeclient.AppendAnswerHeader(nil, hash, bucketBytes)))
 			}
 		default:
 			f.stores[0].ServeHTTP(response, request)

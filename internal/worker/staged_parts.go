@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -20,8 +22,10 @@ import (
 // stagingDelay is how long a large snap may lag before its inputs are asked. It keeps a small state from loading both.
 const stagingDelay = 2 * protocol.HeartbeatInterval
 
+var errNoInputs = errors.New("no smaller buckets can answer for the bucket")
+
 // stagedPart is a deep bucket that answers lookups. A large snap takes a store half a minute to load, or
-// minutes on a slow one. Until then its inputs answer for it: they hold the same changes, and load four times as fast.
+// minutes on a slow one. Until then, and while it moves to another store, its inputs answer for it: they hold the same changes, and load four times as fast.
 type stagedPart struct {
 	deeplevels.Part
 	source *deepSource
@@ -41,10 +45,11 @@ func (d *deepSource) startParts(listed []deeplevels.Part) stagedParts {
 	parts := make(stagedParts, len(listed))
 	for index, part := range listed {
 		started := &stagedPart{Part: part, source: d, bucket: d.openPart(part), loaded: make(chan struct{})}
+		started.bucket.hasInputs = part.HasLookupInputs(d.firstLevel)
 		parts[index] = started
 		d.getLease().worker.leaseGroup.Go(func() {
 			defer close(started.loaded)
-			started.loadErr = started.bucket.loadAtStore(d.getLease(), part.HasLookupInputs(d.firstLevel))
+			started.loadErr = started.bucket.loadAtStore(d.getLease(), false)
 		})
 	}
 	return parts
@@ -74,38 +79,42 @@ func (p stagedParts) waitUntilUsable(ctx context.Context) error {
 
 // waitUntilUsable reports only the failure of p's own load, since the inputs are merely faster.
 func (p *stagedPart) waitUntilUsable(ctx context.Context) error {
-	inputsUsable := make(chan struct{})
-	if p.HasLookupInputs(p.source.firstLevel) {
-		p.source.getLease().worker.leaseGroup.Go(func() {
-			if wait.Sleep(ctx, stagingDelay) && !p.isLoaded() && p.stageInputs(ctx) == nil {
-				close(inputsUsable)
-			}
-		})
-	}
+	_, err := raceCalls(ctx, p.source.getLease().worker, p.waitForLoad, func(ctx context.Context) (stagedParts, error) {
+		if !wait.Sleep(ctx, stagingDelay) {
+			return nil, ctx.Err()
+		}
+		return p.stageInputs(ctx)
+	})
+	return err
+}
+
+func (p *stagedPart) waitForLoad(ctx context.Context) (stagedParts, error) {
 	select {
 	case <-p.loaded:
-		return p.loadErr
-	case <-inputsUsable:
-		return nil
+		return stagedParts{p}, p.loadErr
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
 }
 
-func (p *stagedPart) stageInputs(ctx context.Context) error {
-	listed, err := p.source.resolver.ListLookupInputs(p.source.getLease().ctx, p.Part)
-	if err != nil {
-		return err
+// stageInputs returns the inputs of p once all of them can answer.
+func (p *stagedPart) stageInputs(ctx context.Context) (stagedParts, error) {
+	if !p.bucket.hasInputs {
+		return nil, errNoInputs
 	}
-	if p.isLoaded() || ctx.Err() != nil {
-		return context.Canceled
+	if inputs := p.inputs.Load(); inputs != nil {
+		return *inputs, nil
+	}
+	listed, err := p.source.resolver.ListLookupInputs(p.source.getLease().ctx, p.Part)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
 	}
 	inputs := p.source.startParts(listed)
 	if err := inputs.waitUntilUsable(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	p.inputs.Store(&inputs)
-	return nil
+	return inputs, nil
 }
 
 func (p *stagedPart) isLoaded() bool {
@@ -117,10 +126,18 @@ func (p *stagedPart) isLoaded() bool {
 	}
 }
 
+// getAnsweringInputs returns the inputs of p if they answer for it at present, and otherwise nil.
+func (p *stagedPart) getAnsweringInputs() *stagedParts {
+	if state, _ := p.bucket.holder.getState(); p.isLoaded() && !state.isMoving {
+		return nil
+	}
+	return p.inputs.Load()
+}
+
 // appendBuckets appends the buckets that answer for p at present, newest first.
-func (p stagedParts) appendBuckets(buckets remoteParts) remoteParts {
+func (p stagedParts) appendBuckets(buckets []*remoteBucket) []*remoteBucket {
 	for _, part := range p {
-		if inputs := part.inputs.Load(); inputs != nil && !part.isLoaded() {
+		if inputs := part.getAnsweringInputs(); inputs != nil {
 			buckets = inputs.appendBuckets(buckets)
 		} else {
 			buckets = append(buckets, part.bucket)
@@ -131,7 +148,49 @@ func (p stagedParts) appendBuckets(buckets remoteParts) remoteParts {
 
 // Query implements bucketlist.RemoteParts.
 func (p stagedParts) Query(query []byte, isMiss bool) ([][]byte, error) {
-	return p.appendBuckets(nil).Query(query, isMiss)
+	if len(p) == 0 {
+		return nil, nil
+	}
+	l := p[0].source.getLease()
+	defer l.worker.metrics.recordLookup(time.Now(), isMiss)
+	return p.queryParts(l.ctx, l, new(lookupRound), query)
+}
+
+func (p stagedParts) queryParts(ctx context.Context, l *lease, round *lookupRound, query []byte) ([][]byte, error) {
+	answers := make([][][]byte, len(p))
+	var group errgroup.Group
+	for index, part := range p {
+		group.Go(func() (err error) {
+			answers[index], err = part.queryPart(ctx, l, round, query)
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(answers...), err
+}
+
+// queryPart returns the answer of p, or those of its inputs, newest first.
+func (p *stagedPart) queryPart(ctx context.Context, l *lease, round *lookupRound, query []byte) ([][]byte, error) {
+	queryBucket := func(ctx context.Context) ([][]byte, error) {
+		answer, err := p.bucket.query(ctx, l, round, query)
+		return [][]byte{answer}, err
+	}
+	if !p.bucket.hasInputs {
+		return queryBucket(ctx)
+	}
+	if inputs := p.getAnsweringInputs(); inputs != nil {
+		return inputs.queryParts(ctx, l, round, query)
+	}
+	return raceCalls(ctx, l.worker, queryBucket, func(ctx context.Context) ([][]byte, error) {
+		if err := p.bucket.holder.waitForMove(ctx); err != nil {
+			return nil, err
+		}
+		inputs, err := p.stageInputs(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return inputs.queryParts(ctx, l, round, query)
+	})
 }
 
 // QueryTypes implements bucketlist.StateParts.
@@ -156,7 +215,7 @@ func (p stagedParts) QueryTypes(query []byte) ([][]byte, error) {
 		return err
 	})
 	group.Go(func() (err error) {
-		older, err = p[index:].appendBuckets(nil).queryMerged(l, query)
+		older, err = p[index:].queryMerged(l, query)
 		return err
 	})
 	err := group.Wait()
@@ -174,20 +233,32 @@ func (l *lease) sharesDeepSnaps(level int) bool {
 }
 
 // queryMerged is Query for the oldest buckets of a state, which have answered before. If it can, it returns one merged answer.
-func (p remoteParts) queryMerged(l *lease, query []byte) ([][]byte, error) {
-	if len(p) < 2 {
+func (p stagedParts) queryMerged(l *lease, query []byte) ([][]byte, error) {
+	var loaded []storeclient.LoadedBucket
+	for _, bucket := range p.appendBuckets(nil) {
+		loaded = append(loaded, storeclient.LoadedBucket{Hash: bucket.id.Hash, Address: bucket.holder.getAddress()})
+	}
+	if len(loaded) < 2 {
 		return p.Query(query, false)
 	}
-	loaded := make([]storeclient.LoadedBucket, len(p))
-	for index, part := range p {
-		loaded[index] = storeclient.LoadedBucket{Hash: part.id.Hash, Address: *part.lastAddress.Load()}
-	}
-	answer, err := l.worker.storeClient.QueryMerged(l.ctx, loaded, query)
-	if err != nil {
-		slog.Debug("a store did not merge the answers of the oldest buckets", "error", err)
-		l.countLookupRetry(true)
-		return p.Query(query, false)
-	}
-	l.worker.metrics.recordAnswer(len(query), answer.ReplyBytes)
-	return [][]byte{answer.Records}, nil
+	mergeFailed := make(chan struct{})
+	return raceCalls(l.ctx, l.worker, func(ctx context.Context) ([][]byte, error) {
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-mergeFailed:
+		case <-time.After(storeclient.DefaultStallTimeout): // A slow store must cost no more than a silent one.
+		}
+		return p.queryParts(ctx, l, new(lookupRound), query)
+	}, func(ctx context.Context) ([][]byte, error) {
+		answer, err := l.worker.storeClient.QueryMerged(ctx, loaded, query)
+		if err != nil {
+			slog.Debug("a store did not merge the answers of the oldest buckets", "error", err)
+			l.countLookupRetry(ctx)
+			close(mergeFailed)
+			return nil, err
+		}
+		l.worker.metrics.recordAnswer(len(query), answer.ReplyBytes)
+		return [][]byte{answer.Records}, nil
+	})
 }

@@ -62,7 +62,7 @@ func serveLevels(loadedLevels map[byte]chan struct{}) http.HandlerFunc {
 			}
 		}
 		_ = segment.EncodeWrites(response, func(reply io.Writer) error {
-			_, err := reply.Write(append(storeclient.AppendAnswerHeader(nil, hash, 1, 0), hash[0]))
+			_, err := reply.Write(append(storeclient.AppendAnswerHeader(nil, hash, 1), hash[0]))
 			return err
 		})
 	}

@@ -26,16 +26,14 @@ var errCancelled = errors.New("the lease was cancelled")
 
 // worker is the state of the process. It outlives the sessions with coordinators.
 type worker struct {
-	options      Options
-	memory       *memoryPlan
-	buckets      *bucketlist.Directory
-	spooler      *spooler
-	cloner       *cloner
-	storeClient  *storeclient.Client
-	storeHistory storeHistory
-	storeQueues  storeQueues
-	problems     problemSet
-	metrics      *metrics
+	options     Options
+	memory      *memoryPlan
+	buckets     *bucketlist.Directory
+	spooler     *spooler
+	cloner      *cloner
+	storeClient *storeclient.Client
+	problems    problemSet
+	metrics     *metrics
 	// leaseContext is the parent of every lease; ending it makes the worker leave.
 	leaseContext context.Context
 	leave        context.CancelFunc

@@ -1,6 +1,7 @@
 package bucketlist
 
 import (
+	"math/bits"
 	"slices"
 
 	"ledgersync/internal/stellar/chain"
@@ -30,9 +31,18 @@ func (p Position) GetCommitCheckpoint() chain.Sequence {
 	return commit.Checkpoint()
 }
 
-// GetHomeCheckpoint returns the checkpoint whose stores load the bucket that is committed at commit. That is commit, but for a snap of the
-// level above firstLevel it is the commit of the snap into which that is merged. One store thus has all four inputs of that merge.
-func GetHomeCheckpoint(commit chain.Sequence, firstLevel int) chain.Sequence {
+// GetHomeIndex returns the number by which the stores take turns to load the bucket that is committed at commit. The snaps of a
+// level have consecutive numbers. A snap of the level above firstLevel has that of the snap into which it is merged.
+func GetHomeIndex(commit chain.Sequence, firstLevel int) uint64 {
+	// levelOffset keeps the few large snaps of the last levels apart.
+	const levelOffset = 5
+	ledger := uint64(getHomeCheckpoint(commit, firstLevel)) &^ (chain.CheckpointLedgers - 1)
+	level := min((bits.TrailingZeros64(ledger)+1)/2, LevelCount-1)
+	return ledger/uint64(getSpillInterval(level)) + levelOffset*uint64(level)
+}
+
+// getHomeCheckpoint returns commit, but for a snap of the level above firstLevel the commit of the snap into which that is merged.
+func getHomeCheckpoint(commit chain.Sequence, firstLevel int) chain.Sequence {
 	if firstLevel < MinDeepLevel || firstLevel >= LevelCount-1 {
 		return commit
 	}

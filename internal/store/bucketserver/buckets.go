@@ -141,15 +141,14 @@ func (s *Server) handleBucketQuery(response http.ResponseWriter, request *http.R
 
 // encodeAnswer returns the compressed reply to query.
 func (s *Server) encodeAnswer(bucket *bucketlist.ServedBucket, query []byte) ([]byte, error) {
-	startTime, task := time.Now(), s.lookupCores.NewTask()
+	task := s.lookupCores.NewTask()
 	defer task.Release()
 	if len(query) > 0 {
 		task.Acquire(priorityNewLookup)
 	}
-	queueTime := time.Since(startTime)
 	var encoded bytes.Buffer
 	err := segment.EncodeWrites(&encoded, func(reply io.Writer) error {
-		if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, bucket.Hash(), bucket.SizeBytes(), queueTime)); err != nil {
+		if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, bucket.Hash(), bucket.SizeBytes())); err != nil {
 			return err
 		}
 		if len(query) == 0 {

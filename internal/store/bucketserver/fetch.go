@@ -47,15 +47,17 @@ func (s *Server) readOwnObject(ctx context.Context, segments *segmentstore.Store
 
 // newFetchWithMerge is newBucketFetch for a bucket that is committed at commitCheckpoint. With 0 it is not merged.
 func (s *Server) newFetchWithMerge(request *http.Request, commitCheckpoint chain.Sequence) bucketlist.FetchFunc {
-	peer := storeclient.BucketRoute{Address: request.URL.Query().Get(storeclient.PeerParameter)}
-	isUnproven := request.URL.Query().Has(storeclient.UnprovenParameter)
+	parameters := request.URL.Query()
+	route := storeclient.BucketRoute{PeerAddress: parameters.Get(storeclient.PeerParameter), AvoidedAddress: parameters.Get(storeclient.AvoidedParameter)}
+	isUnproven := parameters.Has(storeclient.UnprovenParameter)
 	return func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		consumer := &bucketConsumer{ctx: ctx, hash: hash, consume: consume}
-		if isFinal, err := s.fetchFromStores(ctx, hash, peer, consumer); isFinal {
+		if isFinal, err := s.fetchFromStores(ctx, hash, route, consumer); isFinal {
 			return err
 		}
 		id := segment.ObjectID{Checkpoint: commitCheckpoint, Hash: hash}
-		if commitCheckpoint != 0 {
+		mayMerge := commitCheckpoint != 0 && route.AvoidedAddress == "" // The avoided store may have the inputs.
+		if mayMerge {
 			err := s.mergeBucket(ctx, id, false, consumer.consumeContent)
 			s.options.Logger.Debug("bucket merged", "hash", hash, "error", err)
 			if consumer.isFinal(err) {
@@ -77,17 +79,17 @@ func (s *Server) newFetchWithMerge(request *http.Request, commitCheckpoint chain
 	}
 }
 
-// fetchFromStores tries this store's object, the cache of peer, and then the segments. Unless isFinal, none has supplied the bucket.
+// fetchFromStores tries this store's object, the cache of the route's peer, and then the segments. Unless isFinal, none has supplied the bucket.
 func (s *Server) fetchFromStores(
-	ctx context.Context, hash chain.Hash, peer storeclient.BucketRoute, consumer *bucketConsumer,
+	ctx context.Context, hash chain.Hash, route storeclient.BucketRoute, consumer *bucketConsumer,
 ) (isFinal bool, _ error) {
 	if segments := s.options.Segments.GetStore(); segments != nil {
 		if err := s.readOwnObject(ctx, segments, hash, consumer.consumeFile); consumer.isFinal(err) {
 			return true, err
 		}
 	}
-	if peer.Address != "" {
-		err := s.options.Client.FetchBucket(ctx, []storeclient.BucketRoute{peer}, hash, storeclient.ScopeCache, consumer.consumeFile)
+	if route.PeerAddress != "" && route.PeerAddress != route.AvoidedAddress {
+		err := s.options.Client.FetchBucket(ctx, []storeclient.BucketRoute{{Address: route.PeerAddress}}, hash, storeclient.ScopeCache, consumer.consumeFile)
 		if consumer.isFinal(err) {
 			return true, err
 		}
@@ -100,6 +102,9 @@ func (s *Server) fetchFromStores(
 		return false, nil
 	}
 	address := cmp.Or(location.Address, s.options.Address)
+	if address == route.AvoidedAddress {
+		return false, nil
+	}
 	err := s.options.Client.FetchSegmentBucket(ctx, address, hash, location.Checkpoint, consumer.consumeFile)
 	if consumer.isFinal(err) {
 		return true, err

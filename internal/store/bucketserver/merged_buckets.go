@@ -147,8 +147,8 @@ func (s *Server) copyInput(ctx context.Context, input *mergeInput, output io.Wri
 func (s *Server) planMerge(ctx context.Context, id segment.ObjectID, timeout time.Duration) ([]*mergeInput, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	segments, stores := s.options.Segments.GetStore(), s.mirrors.stores.Load()
-	if segments == nil || stores == nil {
+	stores := s.mirrors.stores.Load()
+	if stores == nil {
 		return nil, errNoSettings
 	}
 	remoteLevel := int(s.mirrors.remoteLevel.Load())
@@ -160,8 +160,7 @@ func (s *Server) planMerge(ctx context.Context, id segment.ObjectID, timeout tim
 	var probes sync.WaitGroup
 	for index, part := range parts {
 		checkpoint := part.GetCommitCheckpoint()
-		home := bucketlist.GetHomeCheckpoint(checkpoint, remoteLevel)
-		routes := storeclient.ListBucketRoutes(*stores, uint64(segments.GetIdentity().SegmentSize.Index(home)))
+		routes := storeclient.ListBucketRoutes(*stores, bucketlist.GetHomeIndex(checkpoint, remoteLevel))
 		if len(routes) == 0 {
 			probes.Wait()
 			return nil, errTooFewInputs

@@ -82,7 +82,7 @@ func (s *Server) mergeAnswers(parts []storeclient.LoadedBucket, query []byte) ([
 	}
 	var encoded bytes.Buffer
 	err := segment.EncodeWrites(&encoded, func(reply io.Writer) error {
-		if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, parts[0].Hash, 0, 0)); err != nil {
+		if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, parts[0].Hash, 0)); err != nil {
 			return err
 		}
 		return s.runScheduled(priorityTransfer, reply, func(output io.Writer) error { return bucketlist.MergeLastLevelStreams(output, answers) })

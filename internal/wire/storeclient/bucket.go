@@ -11,14 +11,13 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/wire/protocol"
 )
 
 // A store supplies a bucket from its cache, from a peer's cache, from any store's segment,
 // by merging other buckets or from the mirrors, in this order.
 const (
 	// BucketsPath takes a GET of BucketsPath+"/HASH", for the whole bucket, and a POST of a bucketlist query.
-	// The reply to that is a MinLZ stream of the hash, two little-endian 64-bit numbers and the answer. They are BucketBytes and QueueTime of BucketAnswer.
+	// The reply to that is a MinLZ stream of the hash, the bucket's size as a little-endian 64-bit number, and the answer.
 	BucketsPath = "/store/buckets"
 	// RaceSuffix, after the hash in a POST, loads the bucket for as long as the request lasts.
 	RaceSuffix = "/race"
@@ -28,6 +27,8 @@ const (
 	ScopeParameter = "scope"
 	// PeerParameter is the address of a store that may have the bucket in its cache.
 	PeerParameter = "peer"
+	// AvoidedParameter is BucketRoute.AvoidedAddress.
+	AvoidedParameter = "avoided"
 	// CommitParameter is BucketRoute.CommitCheckpoint.
 	CommitParameter = "commit"
 	// UnprovenParameter is present for BucketRoute.IsUnproven.
@@ -111,6 +112,8 @@ func (c *Client) RaceBucket(ctx context.Context, route BucketRoute, hash chain.H
 // BucketRoute is the store to ask for a bucket, and another that may have it.
 type BucketRoute struct {
 	Address, PeerAddress string
+	// AvoidedAddress, unless it is empty, is a store that has failed the sender or is late. The load does not depend on it.
+	AvoidedAddress string
 	// CommitCheckpoint, unless it is 0, is the first checkpoint that lists the bucket. From it the store finds the bucket's inputs.
 	CommitCheckpoint chain.Sequence
 	// IsUnproven means that the hash may name no bucket, so that no mirror is blamed for lacking it.
@@ -121,22 +124,11 @@ type BucketRoute struct {
 	IsBackground bool
 }
 
-// ListBucketRoutes returns the stores to ask, in order, for a bucket with a key for protocol.RankStores.
-// Each takes the bucket from the first if that has it, and the first from the second.
-func ListBucketRoutes(stores []protocol.StoreInfo, key uint64) (routes []BucketRoute) {
-	ranked := rankReadableStores(stores, key)
-	for index, store := range ranked[:min(len(ranked), maxStoreAttempts)] {
-		route := BucketRoute{Address: store.Address}
-		if len(ranked) > 1 {
-			route.PeerAddress = ranked[1-min(index, 1)].Address
-		}
-		routes = append(routes, route)
-	}
-	return routes
-}
-
 func (r BucketRoute) encodeParameters() string {
 	parameters := url.Values{PeerParameter: {r.PeerAddress}, CommitParameter: {fmt.Sprint(uint32(r.CommitCheckpoint))}}
+	if r.AvoidedAddress != "" {
+		parameters.Set(AvoidedParameter, r.AvoidedAddress)
+	}
 	if r.IsUnproven {
 		parameters.Set(UnprovenParameter, "true")
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/url"
 	"sync"
-	"time"
 
 	"github.com/minio/minlz"
 
@@ -21,13 +20,12 @@ const (
 	MergedQueryPath = "/store/merged-query"
 	PartParameter   = "part"
 
-	answerHeaderBytes = len(chain.Hash{}) + 8 + 8
+	answerHeaderBytes = len(chain.Hash{}) + 8
 )
 
 // AppendAnswerHeader appends what precedes the answer to a query.
-func AppendAnswerHeader(destination []byte, hash chain.Hash, bucketBytes int64, queueTime time.Duration) []byte {
-	destination = binary.LittleEndian.AppendUint64(append(destination, hash[:]...), uint64(bucketBytes))
-	return binary.LittleEndian.AppendUint64(destination, uint64(queueTime))
+func AppendAnswerHeader(destination []byte, hash chain.Hash, bucketBytes int64) []byte {
+	return binary.LittleEndian.AppendUint64(append(destination, hash[:]...), uint64(bucketBytes))
 }
 
 // BucketAnswer is the reply to a query.
@@ -35,12 +33,10 @@ type BucketAnswer struct {
 	Records []byte
 	// BucketBytes is the size of the whole bucket, and ReplyBytes that of the compressed reply.
 	BucketBytes, ReplyBytes int64
-	// QueueTime is how long the query waited for a core of the store.
-	QueueTime time.Duration
 }
 
 // QueryBucket returns the answer of a bucket to query, once the store has loaded it. An empty query only loads it.
-// ErrNotFound means that it has no good copy; ErrDiskFull and ErrMirrorsUnavailable apply only to this store.
+// ErrNotFound, ErrDiskFull and ErrMirrorsUnavailable apply only to this store.
 // No error stands for an empty answer.
 func (c *Client) QueryBucket(ctx context.Context, route BucketRoute, hash chain.Hash, query []byte) (BucketAnswer, error) {
 	compressed, err := c.post(ctx, route, fmt.Sprintf("%s/%s", BucketsPath, hash), query)
@@ -111,8 +107,5 @@ func readAnswerHeader(reply io.Reader, address string, hash chain.Hash) (BucketA
 	if chain.Hash(header[:]) != hash {
 		return BucketAnswer{}, fmt.Errorf("the reply of store %s is not from bucket %s", address, hash)
 	}
-	numbers := header[len(hash):]
-	return BucketAnswer{
-		BucketBytes: int64(binary.LittleEndian.Uint64(numbers)), QueueTime: time.Duration(binary.LittleEndian.Uint64(numbers[8:])),
-	}, nil
+	return BucketAnswer{BucketBytes: int64(binary.LittleEndian.Uint64(header[len(hash):]))}, nil
 }
