@@ -49,7 +49,9 @@ func (d *deepSource) startParts(listed []deeplevels.Part) stagedParts {
 		parts[index] = started
 		d.getLease().worker.leaseGroup.Go(func() {
 			defer close(started.loaded)
+			startTime := time.Now()
 			started.loadErr = started.bucket.loadAtStore(d.getLease(), false)
+			slog.Debug("deep bucket ready", "hash", part.Hash, "bucket_level", part.Level, "duration", time.Since(startTime), "error", started.loadErr)
 		})
 	}
 	return parts

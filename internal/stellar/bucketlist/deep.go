@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,6 +95,7 @@ func restoreShallow(
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		list, err = restoreList(ctx, directory, ledger, local, source.GetBucket, nil)
+		slog.Debug("own levels loaded", "ledger", ledger, "error", err)
 		if err == nil && options.FindScanned != nil {
 			if id, isFound := options.FindScanned(list); isFound {
 				scans.startLoad(Position{ledger, id}, options.FirstLevel, &levels)

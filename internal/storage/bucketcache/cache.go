@@ -277,6 +277,7 @@ func (c *Cache) loadBucket(added *entry, hash chain.Hash, fetch bucketlist.Fetch
 	if added.waitForTurn(added.ctx); added.ctx.Err() != nil {
 		return nil, context.Cause(added.ctx)
 	}
+	slog.Debug("bucket load started", "hash", hash, "is_urgent", added.isUrgent())
 	directory, err := bucketlist.OpenDirectory(c.options.Directory, bucketlist.DirectoryOptions{ObserveLoad: added.partial.Store})
 	if err != nil {
 		return nil, err
