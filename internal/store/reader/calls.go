@@ -17,11 +17,7 @@ import (
 
 // This file carries the operations between stores. Those with small replies share one pipeline for each peer.
 
-const (
-	pipelinePath = "/ledgersync.Store/Pipeline"
-	// silenceCheckInterval is how often a wait checks whether only silent peers remain.
-	silenceCheckInterval = readTimeout / 50
-)
+const pipelinePath = "/ledgersync.Store/Pipeline"
 
 // isPipelined reports whether the reply to request is small, and takes less than readTimeout.
 // The others are HTTP/2 requests, so that a large reply does not delay the small ones behind it.
@@ -148,13 +144,11 @@ type peerCalls[Reply any] struct {
 	latency   *latencyEstimate // of calls of this size
 
 	deadline time.Time
-	timer    *time.Timer // fires at deadline, and each silenceCheckInterval before
+	timer    *time.Timer // ends a receive
 	arrivals chan arrival[Reply]
 	pending  []*peer
-	// repeatTime is when the stores that have replied are due to be asked again.
-	repeatTime time.Time
-	// isExpired is true once deadline has passed, or only silent peers remain. Each pending call then fails.
-	isExpired bool
+	// overdue is the peers that were pending when others were last asked in their place.
+	overdue []*peer
 }
 
 // arrival is the reply of a peer, which may still be encoded, or an error.
@@ -172,8 +166,8 @@ func (o operation[Request, Reply]) prepareCalls(r *Reader, local *localStore, de
 ) *peerCalls[Reply] {
 	calls := &peerCalls[Reply]{
 		reader: r, local: local, envelope: o.newEnvelope(r, local, request),
-		deadline: deadline, timer: time.NewTimer(min(time.Until(deadline), silenceCheckInterval)),
-		arrivals: make(chan arrival[Reply], peerCount), latency: &r.smallCallLatency, repeatTime: time.Now().Add(firstAttemptTimeout),
+		deadline: deadline, timer: time.NewTimer(time.Until(deadline)),
+		arrivals: make(chan arrival[Reply], peerCount), latency: &r.smallCallLatency,
 	}
 	r.hasCalledPeers.Store(true)
 	if !isPipelined(request) {
@@ -242,41 +236,36 @@ func (c *peerCalls[Reply]) start(targets []*peer) {
 	}
 }
 
-// repeatCalls calls each of peers that has no pending call. Since its reply, it may have restarted or marked a segment as stitched.
+func (c *peerCalls[Reply]) isPending(target *peer) bool { return slices.Contains(c.pending, target) }
+
+// repeatCalls calls each of peers that has no pending call.
 func (c *peerCalls[Reply]) repeatCalls(peers []*peer) {
-	c.start(slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return slices.Contains(c.pending, p) }))
+	c.start(slices.DeleteFunc(slices.Clone(peers), c.isPending))
 }
 
-// receive returns the outcome of one pending call. It returns false if hedgeTimeout fires first or ctx ends.
-// If hedgeTimeout is nil, it also returns false once in each firstAttemptTimeout before the deadline; see repeatCalls.
-func (c *peerCalls[Reply]) receive(ctx context.Context, hedgeTimeout <-chan time.Time) (_ outcome[Reply], isReceived bool) {
-	for !c.isExpired {
-		select {
-		case result := <-c.arrivals:
-			if result.err == nil {
-				c.latency.addSample(time.Since(result.startTime))
-			}
-			c.pending = slices.DeleteFunc(c.pending, func(p *peer) bool { return p == result.peer })
-			return result.getOutcome(c.local), true
-		case <-c.timer.C:
-			// A request that waited for silent peers would hold memory that others need.
-			isAnswerExpected := hedgeTimeout != nil || slices.ContainsFunc(c.pending, func(p *peer) bool { return !p.pipeline.IsSilent() })
-			c.isExpired = !isAnswerExpected || !time.Now().Before(c.deadline)
-			c.timer.Reset(min(time.Until(c.deadline), silenceCheckInterval))
-			if isRepeatDue := hedgeTimeout == nil && !c.isExpired && !time.Now().Before(c.repeatTime); isRepeatDue {
-				c.repeatTime = time.Now().Add(firstAttemptTimeout)
-				return outcome[Reply]{}, false
-			}
-		case <-hedgeTimeout:
-			return outcome[Reply]{}, false
-		case <-ctx.Done():
-			return outcome[Reply]{}, false
+// receive returns the outcome of one pending call. It returns false at endTime, at the deadline, or if ctx ends.
+func (c *peerCalls[Reply]) receive(ctx context.Context, endTime time.Time) (_ outcome[Reply], isReceived bool) {
+	c.timer.Reset(min(time.Until(endTime), time.Until(c.deadline)))
+	select {
+	case result := <-c.arrivals:
+		if result.err == nil {
+			c.latency.addSample(time.Since(result.startTime))
 		}
+		c.pending = slices.DeleteFunc(c.pending, func(p *peer) bool { return p == result.peer })
+		return result.getOutcome(c.local), true
+	case <-c.timer.C:
+	case <-ctx.Done():
 	}
-	result := arrival[Reply]{peer: c.pending[0], err: context.DeadlineExceeded}
-	c.pending = c.pending[1:]
-	result.peer.markFailed()
-	return result.getOutcome(c.local), true
+	return outcome[Reply]{}, false
+}
+
+// abandonCall returns the outcome of a pending call that is no longer awaited. Only a call that has had its
+// time counts as a failure: a peer that reads skip after a failure must become healthy again.
+func (c *peerCalls[Reply]) abandonCall(target *peer) outcome[Reply] {
+	if !time.Now().Before(c.deadline) || target.pipeline.IsSilent() {
+		target.markFailed()
+	}
+	return outcome[Reply]{peer: target, err: fmt.Errorf("store %s: %w", target.Name, context.DeadlineExceeded)}
 }
 
 // getOutcome returns an error, or both a reply and a coverage.

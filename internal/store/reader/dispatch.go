@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
@@ -15,9 +14,13 @@ import (
 const (
 	// readTimeout bounds a read or a search, with its retries.
 	readTimeout = 4 * protocol.FailureTimeout
-	// firstAttemptTimeout is when the stores that missed or failed are asked again although another is still silent.
-	// A later attempt keeps its call to the silent peer, and asks the others again at this interval.
+	// firstAttemptTimeout bounds a call or a search that the caller can do without.
 	firstAttemptTimeout = readTimeout / 5
+	// repeatInterval is when all stores that have missed or failed are asked again, while another has not replied.
+	repeatInterval = firstAttemptTimeout
+	// A read that waits for a mark asks again at intervals that double between these.
+	minCheckInterval = 10 * time.Millisecond
+	maxCheckInterval = readTimeout / 50
 	// markTimeout is how long a read waits for a holder to learn that its segment is stitched, or to index it after a restart.
 	// The watermark needs only a majority of the stores, so a client can hear of it first.
 	markTimeout = leaderTimeout
@@ -30,7 +33,7 @@ const (
 
 // retryDelays precede the later attempts. A segment that moves or is superseded
 // between the replies of two stores is missed by one attempt.
-var retryDelays = []time.Duration{10 * time.Millisecond, 100 * time.Millisecond}
+var retryDelays = []time.Duration{minCheckInterval, maxCheckInterval}
 
 // A read waits up to markTimeout while its error matches errDelayed.
 var (
@@ -50,6 +53,9 @@ func (r *Reader) explainMiss(local *localStore, sequence chain.Sequence, cause e
 			delay = current.coverage.Load().explainDelay(sequence)
 		}
 	}
+	if errors.Is(delay, errUnmarked) && sequence > r.GetReportedLedger() { // A read for a worker. No mark is due for it.
+		return cause
+	}
 	if delay != nil {
 		return fmt.Errorf("%w; %w", cause, delay)
 	}
@@ -63,7 +69,7 @@ func (r *Reader) runAttempts(ctx context.Context, operationName string, attempt 
 		return err
 	}
 	start := time.Now()
-	err = attempt(local, start.Add(firstAttemptTimeout))
+	err = attempt(local, start.Add(readTimeout))
 	firstErr := err
 	defer func() { r.logSlowStep("attempts", operationName, "", start, firstErr) }()
 	var previousErr error
@@ -75,6 +81,9 @@ func (r *Reader) runAttempts(ctx context.Context, operationName string, attempt 
 		}
 		previousErr = err
 		delay := retryDelays[min(retryCount, len(retryDelays)-1)]
+		if awaitsMark { // It is usually a few milliseconds late.
+			delay = min(max(time.Since(start)/2, minCheckInterval), maxCheckInterval)
+		}
 		time.Sleep(delay)
 		r.options.ObserveWait(WaitRetry, delay)
 		err = attempt(local, start.Add(readTimeout))
@@ -95,20 +104,22 @@ func selectCause(previous, next error) error {
 
 // route executes the operation on one store that holds the ledger sequence.
 func (o operation[Request, Reply]) route(ctx context.Context, r *Reader, sequence chain.Sequence, request *Request) (reply *Reply, err error) {
-	err = r.runAttempts(ctx, o.name, func(local *localStore, deadline time.Time) (err error) {
-		readLocal := func() (*Reply, error) { return o.execute(execution{ctx: ctx, reader: r, localStore: local}, request) }
-		if reply, err = readLocal(); err == nil {
+	err = r.runAttempts(ctx, o.name, func(local *localStore, deadline time.Time) error {
+		attempt := &routeAttempt[Request, Reply]{
+			operation: o, local: execution{ctx: ctx, reader: r, localStore: local}, request: request, sequence: sequence,
+		}
+		if attempt.readLocal(); !attempt.isComplete() {
+			peers := *r.peers.Load()
+			calls := o.prepareCalls(r, local, deadline, len(peers), request)
+			defer calls.finish()
+			calls.runStages(ctx, planStages(peers, sequence), attempt, awaitUnlessSilent)
+		}
+		if reply = attempt.reply; attempt.isComplete() {
 			return nil
 		}
-		peers := *r.peers.Load()
-		calls := o.prepareCalls(r, local, deadline, len(peers), request)
-		defer calls.finish()
-		cause := err
-		if reply, err = calls.hedge(ctx, planStages(peers, sequence), readLocal); reply != nil {
-			return nil
-		}
-		if err != nil {
-			cause = selectCause(cause, err)
+		cause := attempt.cause
+		if ctx.Err() != nil {
+			cause = selectCause(cause, ctx.Err())
 		}
 		if errors.Is(cause, segmentstore.ErrNotHeld) {
 			return r.explainMiss(local, sequence, fmt.Errorf("no store has a copy of ledger %d", sequence))
@@ -118,71 +129,33 @@ func (o operation[Request, Reply]) route(ctx context.Context, r *Reader, sequenc
 	return reply, err
 }
 
-// planStages returns each healthy peer that is known to hold sequence as a stage
-// of its own, and then all the others as one. Unless one is much faster, the order
-// depends on sequence, so that replicas share the load and each caches different ledgers.
-func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
-	var stages [][]*peer
-	var others []*peer
-	for _, current := range peers {
-		if covered := current.coverage.Load(); current.isHealthy() && covered != nil && covered.contains(sequence) {
-			stages = append(stages, []*peer{current})
-		} else {
-			others = append(others, current)
-		}
-	}
-	if len(stages) > 1 {
-		first := sequence.CheckpointIndex() % len(stages)
-		lowestCost := stages[first][0].latency.computeCost(0)
-		for i, stage := range stages {
-			if cost := stage[0].latency.computeCost(1); cost < lowestCost {
-				first, lowestCost = i, cost
-			}
-		}
-		stages[0], stages[first] = stages[first], stages[0]
-	}
-	if len(others) > 0 {
-		stages = append(stages, others)
-	}
-	return stages
+// routeAttempt is a stagedRead that the first reply completes.
+type routeAttempt[Request, Reply any] struct {
+	operation[Request, Reply]
+	local    execution
+	request  *Request
+	sequence chain.Sequence
+
+	reply *Reply
+	cause error
 }
 
-// hedge starts the next stage whenever the earlier ones have failed or taken
-// the hedge delay, and returns the first reply, or nil. While a peer is silent, it repeats readLocal and the calls that have failed.
-func (c *peerCalls[Reply]) hedge(ctx context.Context, stages [][]*peer, readLocal func() (*Reply, error)) (_ *Reply, cause error) {
-	for startedCount := 0; len(c.pending) > 0 || startedCount < len(stages); {
-		var hedgeTimeout <-chan time.Time
-		if len(c.pending) == 0 {
-			c.start(stages[startedCount])
-			startedCount++
-		}
-		if startedCount < len(stages) {
-			hedgeTimeout = time.After(c.latency.getHedgeDelay())
-		}
-		switch result, isReceived := c.receive(ctx, hedgeTimeout); {
-		case isReceived && result.err == nil:
-			for i := 0; len(c.pending) > 0 && !slices.Contains(stages[i], result.peer); i++ {
-				stages[i][0].markFailed()
-			}
-			return result.reply, nil
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
-		case !isReceived && startedCount < len(stages):
-			c.start(stages[startedCount])
-			startedCount++
-		case !isReceived:
-			if reply, err := readLocal(); err == nil {
-				return reply, nil
-			}
-			c.repeatCalls(slices.Concat(stages...))
-		default:
-			if cause = selectCause(cause, result.err); c.isExpired {
-				return nil, cause
-			}
-		}
-	}
-	return nil, cause
+func (a *routeAttempt[Request, Reply]) readLocal() {
+	reply, err := a.execute(a.local, a.request)
+	a.addOutcome(outcome[Reply]{reply: reply, err: err})
 }
+
+func (a *routeAttempt[Request, Reply]) addOutcome(result outcome[Reply]) {
+	if result.err != nil {
+		a.cause = selectCause(a.cause, result.err)
+	} else {
+		a.reply = result.reply
+	}
+}
+
+func (a *routeAttempt[Request, Reply]) isComplete() bool { return a.reply != nil }
+
+func (a *routeAttempt[Request, Reply]) getMissingLedger() chain.Sequence { return a.sequence }
 
 // mergeFunc adds one store's reply to the result of a search, and returns the
 // ledgers that must be covered for that result to be final: none after a
@@ -196,27 +169,31 @@ func (o operation[Request, Reply]) search(ctx context.Context, r *Reader, requir
 		return nil
 	}
 	return r.runAttempts(ctx, o.name, func(local *localStore, deadline time.Time) error {
-		attempt := searchAttempt[Request, Reply]{operation: o, request: request, merge: merge, required: required}
+		attempt := searchAttempt[Request, Reply]{operation: o, request: request, merge: merge, required: required, isAwaited: awaitUnlessSilent}
 		err := attempt.run(ctx, r, local, deadline)
 		required = attempt.required
 		return err
 	})
 }
 
-// searchAttempt asks each store once, and again after each firstAttemptTimeout in which a peer stays silent.
+// searchAttempt is a stagedRead that is complete once the replies cover required.
 type searchAttempt[Request, Reply any] struct {
 	operation[Request, Reply]
-	request  *Request
-	merge    mergeFunc[Reply]
-	required chain.Range
-	// skipsUnhealthy ends the attempt once every healthy peer has replied.
-	skipsUnhealthy bool
+	request   *Request
+	merge     mergeFunc[Reply]
+	required  chain.Range
+	isAwaited awaitFunc
 
+	local   execution
 	covered *coverageUnion // of the replies
 	gap     chain.Sequence // the first ledger of required that covered lacks, or 0
 	cause   error
 	// replies has the coverage of each reply.
 	replies []*storeCoverage
+}
+
+func (s *searchAttempt[Request, Reply]) readLocal() {
+	s.addOutcome(s.callLocal(s.local.ctx, s.local.reader, s.local.localStore, s.request))
 }
 
 func (s *searchAttempt[Request, Reply]) addOutcome(result outcome[Reply]) {
@@ -230,60 +207,22 @@ func (s *searchAttempt[Request, Reply]) addOutcome(result outcome[Reply]) {
 	s.gap = s.covered.findGap(s.required)
 }
 
-// run asks the peers in stages. The next starts once a peer fails or is late, or the replies leave a gap.
+func (s *searchAttempt[Request, Reply]) isComplete() bool { return s.gap == 0 }
+
+func (s *searchAttempt[Request, Reply]) getMissingLedger() chain.Sequence { return s.gap }
+
+// run asks this store, and then the peers in the stages of planSearch.
 func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, local *localStore, deadline time.Time) error {
-	s.covered = newCoverageUnion(s.required, local.segmentSize)
+	s.local, s.covered = execution{ctx: ctx, reader: r, localStore: local}, newCoverageUnion(s.required, local.segmentSize)
 	own := s.callLocal(ctx, r, local, s.request)
-	if s.addOutcome(own); s.gap == 0 {
-		return nil
+	if s.addOutcome(own); !s.isComplete() {
+		peers := *r.peers.Load()
+		calls := s.prepareCalls(r, local, deadline, len(peers), s.request)
+		defer calls.finish()
+		calls.runStages(ctx, r.planSearch(local, peers, own.coverage, s.required), s, s.isAwaited)
 	}
-	peers := *r.peers.Load()
-	stages := r.planSearch(local, peers, own.coverage, s.required)
-	calls := s.prepareCalls(r, local, deadline, len(peers), s.request)
-	defer calls.finish()
-	var slowPeers []*peer // those that were pending when a hedge started
-	for needsStage := true; s.gap != 0 && ctx.Err() == nil; {
-		if len(stages) > 0 && !calls.isExpired && (needsStage || len(calls.pending) == 0) {
-			calls.start(stages[0])
-			stages = stages[1:]
-		}
-		if len(calls.pending) == 0 || (s.skipsUnhealthy && len(stages) == 0 && !slices.ContainsFunc(calls.pending, (*peer).isHealthy)) {
-			break
-		}
-		var hedgeTimeout <-chan time.Time
-		if len(stages) > 0 {
-			hedgeTimeout = time.After(calls.latency.getHedgeDelay())
-		}
-		result, isReceived := calls.receive(ctx, hedgeTimeout)
-		if needsStage = !isReceived || result.err != nil; isReceived {
-			s.addOutcome(result)
-			continue
-		}
-		slowPeers = slices.Clone(calls.pending)
-		if hedgeTimeout == nil {
-			s.repeatSearch(ctx, calls, peers)
-		}
-	}
-	return s.finish(ctx, r, local, slices.DeleteFunc(slowPeers, func(p *peer) bool { return !slices.Contains(calls.pending, p) }))
-}
-
-// repeatSearch asks this store and the peers without a pending call again, unless ctx has ended.
-func (s *searchAttempt[Request, Reply]) repeatSearch(ctx context.Context, calls *peerCalls[Reply], peers []*peer) {
-	if ctx.Err() != nil {
-		return
-	}
-	if s.addOutcome(s.callLocal(ctx, calls.reader, calls.local, s.request)); s.gap != 0 {
-		calls.repeatCalls(peers)
-	}
-}
-
-// finish returns the result of run. The search has overtaken silentPeers if it is complete.
-func (s *searchAttempt[Request, Reply]) finish(ctx context.Context, r *Reader, local *localStore, silentPeers []*peer) error {
 	switch {
-	case s.gap == 0:
-		for _, silent := range silentPeers {
-			silent.markFailed()
-		}
+	case s.isComplete():
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()

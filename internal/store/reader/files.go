@@ -260,7 +260,7 @@ var (
 // poll is one attempt at a search whose miss proves nothing.
 func (o operation[Request, Reply]) poll(ctx context.Context, r *Reader, request *Request, merge mergeFunc[Reply]) {
 	if local := r.local.Load(); local != nil {
-		attempt := searchAttempt[Request, Reply]{operation: o, request: request, merge: merge, required: allLedgers}
+		attempt := searchAttempt[Request, Reply]{operation: o, request: request, merge: merge, required: allLedgers, isAwaited: awaitIfPresent}
 		startTime := time.Now()
 		r.logSlowStep("poll", o.name, "", startTime, attempt.run(ctx, r, local, startTime.Add(locateTimeout)))
 	}

@@ -68,12 +68,11 @@ func (r *Reader) markProven(ctx context.Context, local *localStore, ids []chain.
 			return nil
 		})
 	}
-	ctx, cancel := context.WithTimeout(ctx, firstAttemptTimeout)
-	defer cancel()
-	proveOperation.broadcast(ctx, r, &request, func(_ string, reply *proveReceiptsReply) {
+	proveOperation.poll(ctx, r, &request, func(_ *peer, reply *proveReceiptsReply) chain.Range {
 		last = max(last, reply.Last)
 		local.segments.MarkStitched(reply.Stitched)
 		r.RaiseReportedLedger(reply.Last)
+		return allLedgers
 	})
 	return last
 }

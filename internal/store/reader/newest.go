@@ -64,7 +64,7 @@ func (r *Reader) SearchNewestAfterGap(ctx context.Context, keySets []index.KeySe
 	// A segment that its store is about to mark as stitched or to index is no gap. If that takes too long, gap has the result.
 	_ = r.runAttempts(ctx, searchNewestOperation.name, func(local *localStore, _ time.Time) error {
 		attempt := searchAttempt[newestRequest, newestReply]{
-			operation: searchNewestOperation, request: request, merge: merge, required: within, skipsUnhealthy: true,
+			operation: searchNewestOperation, request: request, merge: merge, required: within, isAwaited: awaitIfHealthy,
 		}
 		gap = 0
 		if err := attempt.run(ctx, r, local, time.Now().Add(firstAttemptTimeout)); err == nil {

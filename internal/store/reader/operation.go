@@ -58,6 +58,14 @@ func (l *localStore) getCoverage(snapshot *index.Snapshot) (*storeCoverage, erro
 	return &parts, nil
 }
 
+// mayHold reports false if this store has no segment with sequence, stitched or not.
+func (l *localStore) mayHold(sequence chain.Sequence) bool {
+	snapshot := l.segments.AcquireIndex()
+	defer snapshot.Release()
+	own, err := l.getCoverage(snapshot)
+	return err != nil || own.contains(sequence)
+}
+
 // peer is another store.
 type peer struct {
 	protocol.Member

@@ -20,7 +20,7 @@ import (
 const planLifetime = 100 * time.Millisecond
 
 // searchPlan is the peers that a search asks first: together with this store they covered, when they last replied,
-// whatever the healthy peers did. It is a hint. Only the coverage in the replies to a search proves its result.
+// whatever the connected peers did. It is a hint. Only the coverage in the replies to a search proves its result.
 type searchPlan struct {
 	peers   []*peer
 	endTime time.Time
@@ -32,7 +32,7 @@ type planCache struct {
 }
 
 // planSearch returns all peers in stages: those that are expected
-// to complete a search of required, its other known holders, and the rest.
+// to complete a search of required, its other connected holders, and the rest.
 func (r *Reader) planSearch(local *localStore, peers []*peer, own *storeCoverage, required chain.Range) [][]*peer {
 	plan := r.plans.current.Load()
 	if (plan == nil || time.Now().After(plan.endTime)) && r.plans.mutex.TryLock() {
@@ -44,11 +44,11 @@ func (r *Reader) planSearch(local *localStore, peers []*peer, own *storeCoverage
 	hasGap := false
 	for _, current := range peers {
 		switch covered := current.coverage.Load(); {
-		case covered != nil && !covered.overlaps(required):
+		case !current.isConnected.Load(), covered != nil && !covered.overlaps(required):
 			others = append(others, current)
 		case plan == nil || slices.Contains(plan.peers, current):
 			planned = append(planned, current)
-			hasGap = hasGap || !current.isHealthy() // It has failed since the plan was made.
+			hasGap = hasGap || !current.isHealthy() // It has failed since the plan was made, or has the only known copies.
 		default:
 			spare = append(spare, current)
 		}
@@ -59,8 +59,41 @@ func (r *Reader) planSearch(local *localStore, peers []*peer, own *storeCoverage
 	return slices.DeleteFunc([][]*peer{planned, spare, others}, func(stage []*peer) bool { return len(stage) == 0 })
 }
 
-// selectCover returns healthy peers, none of which is redundant, that with own cover what all healthy peers do. own may be nil.
-// It drops slow peers first. Among similar ones the order depends on storeName, so that replicas share the searches of different stores.
+// planStages returns each connected peer that is known to hold sequence as a stage of its own, with those that have failed
+// last, and then all the others as one. Unless one is much faster, the order of the healthy ones
+// depends on sequence, so that replicas share the load and each caches different ledgers.
+func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
+	var stages, failedStages [][]*peer
+	var others []*peer
+	for _, current := range peers {
+		switch {
+		case !current.isConnected.Load(), !current.isKnownToHold(sequence):
+			others = append(others, current)
+		case current.isHealthy():
+			stages = append(stages, []*peer{current})
+		default: // It may have the only copy, which the others would be asked for in vain.
+			failedStages = append(failedStages, []*peer{current})
+		}
+	}
+	if len(stages) > 1 {
+		first := sequence.CheckpointIndex() % len(stages)
+		lowestCost := stages[first][0].latency.computeCost(0)
+		for i, stage := range stages {
+			if cost := stage[0].latency.computeCost(1); cost < lowestCost {
+				first, lowestCost = i, cost
+			}
+		}
+		stages[0], stages[first] = stages[first], stages[0]
+	}
+	if stages = append(stages, failedStages...); len(others) > 0 {
+		stages = append(stages, others)
+	}
+	return stages
+}
+
+// selectCover returns connected peers, none of which is redundant, that with own cover what all connected peers do. own may be nil.
+// It drops the peers that have failed first, and then slow ones.
+// Among similar ones the order depends on storeName, so that replicas share the searches of different stores.
 func selectCover(own *storeCoverage, peers []*peer, storeName string, size chain.SegmentSize) (selected []*peer) {
 	type candidate struct {
 		*peer
@@ -74,11 +107,14 @@ func selectCover(own *storeCoverage, peers []*peer, storeName string, size chain
 	}
 	for _, current := range peers {
 		switch covered := current.coverage.Load(); {
-		case !current.isHealthy():
+		case !current.isConnected.Load(), covered == nil && !current.isHealthy():
 		case covered == nil:
 			selected = append(selected, current)
 		default:
 			penalty := float64(xxhash.Sum64String(storeName+"/"+current.Name)) / math.MaxUint64
+			if !current.isHealthy() {
+				penalty = math.Inf(1)
+			}
 			candidates = append(candidates, candidate{current, covered[:index.PartUnstitched], current.latency.computeCost(penalty)})
 			counts.addParts(covered[:index.PartUnstitched], 1)
 		}
@@ -150,4 +186,10 @@ func (c *storeCoverage) overlaps(ledgers chain.Range) bool {
 func (p *peer) isHealthy() bool {
 	failedAt := p.failedAt.Load()
 	return p.isConnected.Load() && (failedAt == nil || time.Since(*failedAt) > avoidDuration)
+}
+
+// isKnownToHold reports whether the latest reply of the peer had a segment with sequence, which need not be stitched or indexed.
+func (p *peer) isKnownToHold(sequence chain.Sequence) bool {
+	covered := p.coverage.Load()
+	return covered != nil && covered.contains(sequence)
 }

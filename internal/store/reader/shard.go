@@ -265,11 +265,11 @@ func (o shardOperation[Request, Reply]) callShards(ctx context.Context, r *Reade
 			}
 		}
 		for len(calls.pending) > 0 {
-			result, isReceived := calls.receive(ctx, nil)
-			if !isReceived {
-				result.err = cmp.Or(ctx.Err(), context.DeadlineExceeded)
+			result, isReceived := calls.receive(ctx, calls.deadline)
+			if result.err = cmp.Or(result.err, ctx.Err()); !isReceived && result.err == nil {
+				result = calls.abandonCall(calls.pending[0])
 			}
-			if !yield(result) {
+			if !yield(result) || !isReceived {
 				return
 			}
 		}
