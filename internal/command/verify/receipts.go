@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -34,21 +35,26 @@ func checkCopies(report *Report, copies []verifyapi.Copy, replicaCount int) {
 
 	segmentCounts := map[string]int{} // by store, at the ledger next; short segments may overlap
 	next, previousCount := int64(report.Range.First), -1
+	var absences []Damage
 	for _, current := range events {
 		if current.ledger > next {
 			last, storeCount := chain.Sequence(current.ledger-1), len(segmentCounts)
 			switch {
 			case storeCount >= replicaCount:
 			case storeCount == previousCount:
-				report.DamagedRanges[len(report.DamagedRanges)-1].Range.Last = last
+				absences[len(absences)-1].Range.Last = last
 			default:
-				report.addDamage(chain.Range{First: chain.Sequence(next), Last: last}, "%d of %d copies are present", storeCount, replicaCount)
+				reason := fmt.Sprintf("%d of %d copies are present", storeCount, replicaCount)
+				absences = append(absences, Damage{Range: chain.Range{First: chain.Sequence(next), Last: last}, Reason: reason})
 			}
 			next, previousCount = current.ledger, storeCount
 		}
 		if segmentCounts[current.store] += current.change; segmentCounts[current.store] == 0 {
 			delete(segmentCounts, current.store)
 		}
+	}
+	for _, absence := range absences {
+		report.addAbsence(absence.Range, absence.Reason)
 	}
 }
 
@@ -97,7 +103,7 @@ func linkReceipts(report *Report, copies []verifyapi.Copy) []*chain.Receipt {
 		}
 	}
 	if final == nil && len(report.DamagedRanges) == 0 {
-		report.addDamage(chain.Range{First: reached + 1, Last: report.Range.Last}, "no segment starts where the preceding one ends")
+		report.addAbsence(chain.Range{First: reached + 1, Last: report.Range.Last}, "no segment starts where the preceding one ends")
 	}
 	if final == nil || !isConsistent {
 		return nil

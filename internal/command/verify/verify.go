@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,7 +61,7 @@ type Report struct {
 	MissingRange *chain.Range `json:"missing_range,omitempty"`
 	// UnprovenMergesFrom is the first checkpoint of a backup with a pending merge that its ledgers cannot prove, or 0.
 	UnprovenMergesFrom chain.Sequence `json:"unproven_merges_from,omitempty"`
-	// Problems lists unreachable stores and damaged derived files.
+	// Problems lists unreachable stores, ranges that were not checked completely, and damaged derived files.
 	Problems []protocol.Problem `json:"problems"`
 }
 
@@ -79,6 +80,16 @@ func (r *Report) addDamage(ledgers chain.Range, format string, arguments ...any)
 	r.DamagedRanges = append(r.DamagedRanges, Damage{Range: ledgers, Reason: fmt.Sprintf(format, arguments...)})
 }
 
+// addAbsence reports copies of ledgers that were not found. That is damage only if the stores were checked completely.
+func (r *Report) addAbsence(ledgers chain.Range, reason string) {
+	if !slices.ContainsFunc(r.Problems, func(problem protocol.Problem) bool { return problem.Party == protocol.PartyCluster }) {
+		r.addDamage(ledgers, "%s", reason)
+		return
+	}
+	message := fmt.Sprintf("ledgers %s were not checked completely: on the stores that answered, %s", ledgers, reason)
+	r.Problems = append(r.Problems, protocol.Problem{Party: protocol.PartyCluster, Message: message, Range: &ledgers, Time: time.Now()})
+}
+
 // Run verifies a node. It returns an error only if it could not ask the node;
 // damage is in the report. Stores repair the damaged copies that they find.
 func Run(ctx context.Context, client *nodeclient.Client, options Options) (*Report, error) {
@@ -95,7 +106,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (*Repo
 		return nil, err
 	}
 	report := &Report{Range: ledgers, Watermark: status.Watermark, CopiesChecked: len(checks.Copies), DamagedRanges: []Damage{}, Problems: checks.Problems}
-	checkCopies(report, checks.Copies, max(status.Replicas, 1))
+	checkCopies(report, checks.Copies, fetchReplicaCount(ctx, client, status.Replicas))
 	receipts := linkReceipts(report, checks.Copies)
 	// These need the node to serve the range, and would only repeat its damage.
 	if receipts != nil {
@@ -108,6 +119,15 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (*Repo
 	}
 	slices.SortStableFunc(report.DamagedRanges, func(a, b Damage) int { return cmp.Compare(a.Range.First, b.Range.First) })
 	return report, nil
+}
+
+// fetchReplicaCount returns the copies to expect after a check that began with initialCount, since a lowered setting deletes some.
+func fetchReplicaCount(ctx context.Context, client *nodeclient.Client, initialCount int) int {
+	status, err := client.GetStatus(ctx)
+	if err != nil { // The finished check is worth more than this value.
+		return max(initialCount, 1)
+	}
+	return max(min(initialCount, status.Replicas), 1)
 }
 
 // collectChecks has the stores check ledgers and their derived files.
@@ -145,29 +165,13 @@ func collectChecks(ctx context.Context, client nodeclient.Client, ledgers chain.
 	for index := batchSize.Index(ledgers.Last); index >= batchSize.Index(ledgers.First); index-- {
 		batch := intersectRanges(batchSize.Range(index), ledgers)
 		group.Go(func() error {
-			reply, err := requestSegmentChecks(ctx, &client, batch, max(status.Replicas, 1))
+			var reply verifyapi.Reply
+			err := client.GetJSON(ctx, fmt.Sprintf("%s?from=%d&to=%d", verifyapi.SegmentsPath, batch.First, batch.Last), &reply)
 			addReply(&reply, batch.Count())
 			return err
 		})
 	}
 	return all, group.Wait()
-}
-
-// requestSegmentChecks asks a second time if copies are absent and nothing else
-// is wrong. A store omits the short segments that a longer one replaces during a check.
-func requestSegmentChecks(ctx context.Context, client *nodeclient.Client, ledgers chain.Range, replicaCount int) (verifyapi.Reply, error) {
-	path := fmt.Sprintf("%s?from=%d&to=%d", verifyapi.SegmentsPath, ledgers.First, ledgers.Last)
-	var first, second verifyapi.Reply
-	if err := client.GetJSON(ctx, path, &first); err != nil {
-		return verifyapi.Reply{}, err
-	}
-	partial := Report{Range: ledgers}
-	checkCopies(&partial, first.Copies, replicaCount)
-	if partial.IsIntact() || len(first.Problems) > 0 || slices.ContainsFunc(first.Copies, func(current verifyapi.Copy) bool { return current.Receipt == nil }) {
-		return first, nil
-	}
-	err := client.GetJSON(ctx, path, &second)
-	return second, err
 }
 
 // checkReportedHashes compares the node's hash and content digest with those

@@ -27,9 +27,6 @@ type fakeChecker struct {
 	problems    []protocol.Problem
 	wait        func()
 	identityErr error
-	// replaced is omitted from the first reply that would contain it.
-	replaced chain.Range
-	omitOnce sync.Once
 }
 
 func (c *fakeChecker) CheckSegments(_ context.Context, within chain.Range) (result reader.CheckResult) {
@@ -40,11 +37,6 @@ func (c *fakeChecker) CheckSegments(_ context.Context, within chain.Range) (resu
 		if check.Range.First <= within.Last && within.First <= check.Range.Last {
 			result.Segments = append(result.Segments, check)
 		}
-	}
-	if within.Covers(c.replaced) {
-		c.omitOnce.Do(func() {
-			result.Segments = slices.DeleteFunc(result.Segments, func(check reader.SegmentCheck) bool { return check.Range == c.replaced })
-		})
 	}
 	result.Problems = c.problems
 	return result
@@ -112,7 +104,18 @@ func TestRun(t *testing.T) {
 			n.removeCopies(2176, "a", "b")
 			n.segments = append(n.segments, checkCopies(source, 2176, 2239, "a", "b")...)
 		}},
-		{name: "segment replaced during the check", change: func(n *testNode) { n.replaced = chain.Range{First: 2176, Last: 2190} }},
+		{name: "replicas lowered during the check", change: func(n *testNode) {
+			n.removeCopies(64, "a")
+			n.wait = sync.OnceFunc(func() { n.status.Replicas = 1 })
+		}},
+		{name: "copy on an unreachable store", expectedProblems: 2, change: func(n *testNode) {
+			n.removeCopies(64, "a")
+			n.problems = []protocol.Problem{{Party: protocol.PartyCluster, Source: "c", Message: "unreachable"}}
+		}},
+		{name: "missing copy beside a damaged index", expectedDamage: []string{"64..127  1 of 2"}, expectedProblems: 1, change: func(n *testNode) {
+			n.removeCopies(64, "a")
+			n.problems = []protocol.Problem{{Party: protocol.PartyLocalDisk, Source: "a", Message: "index"}}
+		}},
 		{name: "trusted hash", expectedAnchor: 70, change: func(n *testNode) {
 			n.options.TrustedHashes = []chain.Anchor{{Ledger: 70, Hash: source.GetLedger(70).Hash}}
 		}},

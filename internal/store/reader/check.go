@@ -26,7 +26,7 @@ type SegmentCheck struct {
 // CheckResult is the result of CheckSegments.
 type CheckResult struct {
 	Segments []SegmentCheck
-	// Problems lists the stores that could not be checked.
+	// Problems lists the stores and ranges that could not be checked. With any, Segments may omit copies.
 	Problems []protocol.Problem
 }
 
@@ -62,13 +62,6 @@ func (e execution) checkDerivedFiles(*protocol.Empty) (*checkDerivedReply, error
 		reply.Damage = err.Error()
 	}
 	return &reply, e.ctx.Err()
-}
-
-// CheckSegments rereads, on every store, each segment that intersects within
-// and recomputes its checksums and hashes. Segments may overlap and need not be
-// stitched. A damaged replica is quarantined, so the coordinator repairs it.
-func (r *Reader) CheckSegments(ctx context.Context, within chain.Range) CheckResult {
-	return r.collectChecks(ctx, &checkSegmentsRequest{Within: within, IsDeep: true})
 }
 
 // VerifyStitched returns the copies of stitched segments that intersect within and whose checksums are intact now.

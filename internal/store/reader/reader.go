@@ -167,6 +167,7 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	readEntriesOperation.register(mux, r)
 	selectHeldAssetsOperation.register(mux, r)
 	checkSegmentsOperation.register(mux, r)
+	listSegmentsOperation.register(mux, r)
 	checkDerivedOperation.register(mux, r)
 	readDigestsOperation.register(mux, r)
 	readConditionOperation.register(mux, r)
