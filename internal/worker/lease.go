@@ -177,4 +177,7 @@ func (l *lease) classifyFailure(err error, result *protocol.LeaseResult) {
 	case isDivergence:
 		result.Outcome, result.Ledger = protocol.OutcomeDiverged, divergence.Ledger
 	}
+	if result.Outcome == protocol.OutcomeLocalError {
+		result.Party = findParty(err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
@@ -75,7 +76,9 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 			windowStart = outside.Window.First
 			continue
 		case isOutside && max(outside.Window.Last, network.GetLatestSeen()) < windowStart:
-			p.lease.abort(fmt.Errorf("network %s now ends at ledger %d, below its earlier oldest ledger %d; it may have led to another chain", network, outside.Window.Last, windowStart))
+			cause := fmt.Errorf("network %s now ends at ledger %d, below its earlier oldest ledger %d; it may have led to another chain",
+				network, outside.Window.Last, windowStart)
+			p.lease.abort(partyError{cause, protocol.PartyTrust})
 			return
 		case isOutside:
 			hasWaited = true

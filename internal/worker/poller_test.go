@@ -80,5 +80,5 @@ func TestFollowerEndsAfterASkipToTheWindowOfAnotherChain(t *testing.T) {
 	t.Cleanup(server.Close)
 	f.settings.NetworkURLs = []string{server.URL}
 	f.startWorker()
-	f.waitForResult(f.assignFollow(256), protocol.OutcomeLocalError)
+	requireEqual(t, "party", protocol.PartyTrust, f.waitForResult(f.assignFollow(256), protocol.OutcomeLocalError).Party)
 }

@@ -61,10 +61,10 @@ func (s *problemSet) addWarning(party protocol.Party, warning error) {
 	}
 }
 
-func (s *problemSet) recordLeaseFailure(message string) {
+func (s *problemSet) recordLeaseFailure(result *protocol.LeaseResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.leaseFailure.Problem = protocol.Problem{Party: protocol.PartyLocalDisk, Source: s.source, Message: message}
+	s.leaseFailure.Problem = result.BuildProblem(s.source)
 	s.leaseFailure.expiryTime = time.Now().Add(problemLifetime)
 }
 

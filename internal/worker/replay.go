@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // replayer is an engine session and its position. It may outlive a lease.
@@ -103,8 +104,8 @@ func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequenc
 func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) error {
 	l := r.lease.Load()
 	if first := &inputs[0][0]; first.Sequence != r.ledger+1 || first.PreviousHash != r.boundary.HeaderHash {
-		return fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",
-			first.Sequence, first.PreviousHash, r.ledger, r.boundary.HeaderHash)
+		return partyError{fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",
+			first.Sequence, first.PreviousHash, r.ledger, r.boundary.HeaderHash), protocol.PartyTrust}
 	}
 	for index := range inputs {
 		var err error

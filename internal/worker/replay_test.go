@@ -190,7 +190,9 @@ func TestUploadWaitsForAStore(t *testing.T) {
 	requireEqual(t, "uploaded", 255, f.waitForResult(id, protocol.OutcomeDone).Uploaded)
 
 	f.stores[0].setRefusal(storeclient.ErrConflict)
-	requireEqual(t, "uploaded", 0, f.waitForResult(f.assignReplay(1, 255), protocol.OutcomeLocalError).Uploaded)
+	result := f.waitForResult(f.assignReplay(1, 255), protocol.OutcomeLocalError)
+	requireEqual(t, "uploaded", 0, result.Uploaded)
+	requireEqual(t, "party", protocol.PartyReplay, result.Party)
 }
 
 func TestFullDiskDelaysTheLease(t *testing.T) {

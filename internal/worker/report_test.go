@@ -36,7 +36,7 @@ func TestLocalErrorIsRepeatedToTheNextLeader(t *testing.T) {
 	w, err := newWorker(f.options, f.memory, f.fs)
 	require.NoError(t, err)
 	w.leaseContext = t.Context()
-	w.recordResult(protocol.LeaseResult{Outcome: protocol.OutcomeLocalError, Message: "input/output error"})
+	w.recordResult(protocol.LeaseResult{Outcome: protocol.OutcomeLocalError, Party: protocol.PartyLocalDisk, Message: "input/output error"})
 	w.results = nil // They were sent to a leader that was cut off.
 	var actual []protocol.Problem
 	_ = w.sendReports(t.Context(), func(report *protocol.WorkerReport) error {

@@ -249,7 +249,7 @@ func (w *worker) recordResult(result protocol.LeaseResult) {
 	w.results = append(w.results, result)
 	w.metrics.endedLeases.WithLabelValues(string(result.Kind), string(result.Outcome)).Inc()
 	if result.Outcome == protocol.OutcomeLocalError {
-		w.problems.recordLeaseFailure(result.Message)
+		w.problems.recordLeaseFailure(&result)
 	}
 	level := slog.LevelWarn
 	if result.Outcome == protocol.OutcomeDone {

@@ -79,7 +79,7 @@ func (w *Session) logResult(now time.Time, result *protocol.LeaseResult) {
 		result.Outcome, "message", result.Message)
 	if result.Outcome == protocol.OutcomeLocalError {
 		// Each failed attempt renews it, and the worker lists an error that persists.
-		s.outputs.Problems.AddLeaseFailure(now, protocol.Problem{Party: protocol.PartyLocalDisk, Source: w.name, Message: result.Message})
+		s.outputs.Problems.AddLeaseFailure(now, result.BuildProblem(w.name))
 	}
 }
 

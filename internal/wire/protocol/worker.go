@@ -189,7 +189,7 @@ const (
 	OutcomeUnsupported Outcome = "unsupported"  // engine.UnsupportedError; Ledger is set
 	OutcomeDiverged    Outcome = "diverged"     // engine.DivergenceError with intact local files; Ledger is set
 	OutcomeOtherDigest Outcome = "other_digest" // only the cause of a Halt: the ledgers do not have the configured content digest
-	OutcomeLocalError  Outcome = "local_error"  // the worker's own disk, or any other fault of this worker
+	OutcomeLocalError  Outcome = "local_error"  // any fault that another attempt may not have; Party is set
 )
 
 // LeaseResult reports the end of a lease.
@@ -197,6 +197,7 @@ type LeaseResult struct {
 	LeaseProgress
 	Outcome Outcome
 	Message string
+	Party   Party          `json:",omitempty"` // who is responsible for OutcomeLocalError
 	Ledger  chain.Sequence // the first ledger that could not be closed
 	File    *FileFailure
 	// Part is what File belongs to. It is nil if a probe cannot repeat the failure: the engine
@@ -205,6 +206,11 @@ type LeaseResult struct {
 	// IsIntermittent is true for a LeaseProbe of which one read has passed and another has failed. Its Outcome is OutcomeDone.
 	IsIntermittent bool        `json:",omitempty"`
 	Walk           *WalkResult // for LeaseWalk, also after a failure
+}
+
+// BuildProblem returns the error that status lists for OutcomeLocalError at the worker with the name source.
+func (r *LeaseResult) BuildProblem(source string) Problem {
+	return Problem{Party: r.Party, Source: source, Message: r.Message}
 }
 
 // WalkResult is a chain of headers, linked from Range.Last of the lease down to
