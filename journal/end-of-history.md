@@ -59,4 +59,4 @@ The leader now serves up to four concurrent calls for each busy store. That load
 - That limit of 30 s starts once some leader has seen the tip rise. A node whose endpoint has never moved, or that has lost every copy of its summary since, relies on `getHealth` and on the comparison with its watermark.
 - A request survives a pause of the leader of 3 s, but is answered only when the pause ends. c11488c6 answered during the pause, from the session's last condition. That cannot hold, since it is the lease rejected above.
 - A following node cannot end history without a coordinator, since only the leader polls the network. The manual used to promise every query but status then.
-- With `--engine none` the target is the tip's last checkpoint, so the warning ignores up to 63 later ledgers. That engine serves no route of Horizon.
+- With `--engine none` the target is the tip's last checkpoint, so [history rarely ends at the watermark](bugs/ready-behind-tip-without-engine.md).

@@ -115,6 +115,7 @@ func (l *leader) buildWatermarkReply(now time.Time) *protocol.WatermarkReply {
 		Epoch: l.term.Epoch, Watermark: l.reported, State: l.condition.State, Target: l.getTarget(), Following: l.network != nil,
 	}
 	if reply.Following {
+		reply.Tip = l.tip.Latest.Ledger
 		reply.NotCurrent = l.tip.DescribeDoubt(now)
 	}
 	if ranges := l.prefix.ListUnavailableRanges(l.reported.Ledger, 1); len(ranges) > 0 {

@@ -139,15 +139,16 @@ func TestReadiness(t *testing.T) {
 	}
 }
 
-func TestNodeWithoutAnEngineStaysReadyWhileACheckpointIsPublished(t *testing.T) {
+func TestLagOfANodeWithoutAnEngineIsMeasuredFromTheTip(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, nodeOptions{hasNoMeta: true})
-	node.changeLeaderReply(func(reply *protocol.WatermarkReply) {
-		reply.Following, reply.Target = true, reply.Target+chain.CheckpointLedgers
-	})
-	node.requireStatus("/readyz", http.StatusOK)
-	node.changeLeaderReply(func(reply *protocol.WatermarkReply) { reply.State = protocol.StateSyncing })
-	node.requireStatus("/readyz", http.StatusServiceUnavailable)
+	for lag, expected := range map[chain.Sequence]int{0: http.StatusOK, 12: http.StatusOK, 13: http.StatusServiceUnavailable} {
+		node.changeLeaderReply(func(reply *protocol.WatermarkReply) { reply.Following, reply.Tip = true, reply.Target+lag })
+		node.requireStatus("/readyz", expected)
+		var watermark struct{ Warning string }
+		node.getJSON("/v1/watermark", &watermark)
+		requireEqual(t, lag > 0, strings.Contains(watermark.Warning, fmt.Sprintf("%d ledgers behind", lag)))
+	}
 }
 
 func TestOldTimeIsResolvedWithoutAQuorum(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -48,23 +47,17 @@ func (h *Handler) getReadiness(ctx context.Context, _ *http.Request) (any, error
 		// The probe needs no token, and the cause may name internal addresses.
 		return nil, newUnavailableError("no coordinator quorum confirmed the watermark")
 	}
-	switch lag := max(reply.Target, reply.Watermark.Ledger) - reply.Watermark.Ledger; {
+	switch lag := reply.GetHighestClosed() - reply.Watermark.Ledger; {
 	case reply.HasOnlyGap && lag <= maxRepairLagLedgers:
 	case reply.NotCurrent != "":
 		return nil, newUnavailableError("%s", reply.NotCurrent)
 	case reply.State != protocol.StateSynced:
 		return nil, newUnavailableError("state is %s, expected %s", reply.State, protocol.StateSynced)
-	case reply.Following && lag > maxReadyLagLedgers && !h.syncsWholeCheckpoints():
+	case reply.Following && lag > maxReadyLagLedgers:
 		return nil, newUnavailableError("watermark %d is %d ledgers behind the tip, the limit is %d",
 			reply.Watermark.Ledger, lag, maxReadyLagLedgers)
 	}
 	return probeReply{"ready"}, nil
-}
-
-// syncsWholeCheckpoints reports whether the node waits for the mirrors at each checkpoint. Only the state then limits its lag.
-func (h *Handler) syncsWholeCheckpoints() bool {
-	identity, err := h.backend.GetIdentity()
-	return err == nil && !engine.ComputesState(identity.Engine)
 }
 
 // watermarkReply says where the node's history ends, and so what a "latest" or "not found" covers.

@@ -52,6 +52,14 @@ func TestHistoryDoesNotEndBelowAClosedLedger(t *testing.T) {
 		s.cluster.condition.Store(&condition)
 		require.Contains(t, s.findHistoryEnd().Doubt, "has closed ledger 64")
 	})
+	runSubtest(t, "the tip is above the last checkpoint that the engine can sync", func(t *testing.T) {
+		s, condition := startSyncedStore(t, true)
+		condition.Tip = 70
+		s.cluster.condition.Store(&condition)
+		startTime := time.Now()
+		require.Contains(t, s.findHistoryEnd().Doubt, "has closed ledger 70")
+		require.Less(t, time.Since(startTime), protocol.HeartbeatInterval, "expected no wait for a ledger above the target")
+	})
 	runSubtest(t, "the ledger is settled before the leader's poll", func(t *testing.T) {
 		s, _ := startSyncedStore(t, true)
 		s.cluster.commit(func(record *protocol.Record) { record.Stitched.Ledger = 64 })

@@ -18,7 +18,7 @@ With that engine only the state limits the lag, to 256 ledgers. The literal limi
 
 ## Test
 
-`TestNodeWithoutAnEngineStaysReadyWhileACheckpointIsPublished`.
+None remains: [the fix was undone](ready-behind-tip-without-engine.md), since it left a wrong answer.
 
 ## Cost
 

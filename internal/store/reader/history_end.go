@@ -49,8 +49,9 @@ func (r *Reader) FindHistoryEnd(ctx context.Context) (HistoryEnd, error) {
 	if err != nil {
 		return HistoryEnd{}, err
 	}
+	syncable := max(evidence.Target, r.record.Load().Stitched.Ledger) // No wait brings the ledgers above it.
 	end := HistoryEnd{
-		Watermark: evidence.Watermark, Doubt: describeDoubt(&evidence), Target: max(evidence.Target, r.record.Load().Stitched.Ledger),
+		Watermark: evidence.Watermark, Doubt: describeDoubt(&evidence), Target: max(syncable, evidence.GetHighestClosed()),
 		IsFollowing: evidence.Following, IsHalted: evidence.State == protocol.StateHalted, HasLeader: !r.isLeaderAbsent(),
 	}
 	if evidence.HasOnlyGap {
@@ -60,7 +61,7 @@ func (r *Reader) FindHistoryEnd(ctx context.Context) (HistoryEnd, error) {
 		return end, nil
 	}
 	if end.Gap == "" { // A gap stops the watermark.
-		if end.Watermark, err = r.waitForWatermark(ctx, end.Target, deadline); err != nil {
+		if end.Watermark, err = r.waitForWatermark(ctx, syncable, deadline); err != nil {
 			return HistoryEnd{}, err
 		}
 	}
@@ -115,7 +116,7 @@ func (r *Reader) fetchEvidence(ctx context.Context) (protocol.WatermarkReply, er
 		}
 	}
 	unconfirmed := protocol.WatermarkReply{
-		Watermark: record.Watermark, Target: last.Target, Following: hasNetwork(record),
+		Watermark: record.Watermark, Target: last.Target, Tip: last.Tip, Following: hasNetwork(record),
 		NotCurrent: "no leading coordinator has confirmed the state of the node to this store",
 	}
 	if last.State == protocol.StateHalted {

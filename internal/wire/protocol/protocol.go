@@ -169,10 +169,17 @@ type WatermarkReply struct {
 	State     NodeState
 	Target    chain.Sequence
 	Following bool // the node has a trusted network endpoint
+	// Tip is the newest ledger of the network, or 0 without one. It exceeds Target if the engine syncs only whole checkpoints.
+	Tip chain.Sequence
 	// NotCurrent is why a following node may be behind the network, or empty. It holds no address.
 	NotCurrent string
 	// HasOnlyGap is true if the only cause of NotCurrent is stitched ledgers without a connected copy.
 	HasOnlyGap bool
+}
+
+// GetHighestClosed returns the highest ledger that the node knows to be closed. Every lag is measured from it.
+func (r *WatermarkReply) GetHighestClosed() chain.Sequence {
+	return max(r.Watermark.Ledger, r.Target, r.Tip)
 }
 
 // ProgressSeparator divides the refusal of a leader that cannot report its watermark into the cause and the progress.
