@@ -1,6 +1,6 @@
 # Proving pending merges without replay
 
-No hash covers the pending merges of a state file. [Replay proves them](pending-merges.md), but `scan` and a store that serves a clone execute nothing.
+No hash covers the pending merges of a state file. [Replay proves them](pending-merges.md), but a store that serves a clone executes nothing, and `scan` at first did not.
 
 ## `scan`
 
@@ -62,10 +62,33 @@ and a false one that the next ledger commits halted the node as `diverged`. `Tes
 
 That choice trusted the wrong copy, and left the files that an earlier release had replayed. [Replay now distrusts every stored merge](bugs/false-merge-outlived-its-clone.md).
 
+## Executing one ledger
+
+The comparison [let a false output pass](bugs/scan-accepts-false-shallow-merge.md). The next ledger commits levels 2 and 3, and by the next checkpoint their superseded entries are merged away, so only that ledger's header covers them.
+
+| Option | Consequence |
+|---|---|
+| Exit 1 for an inexact merge | Nearly every true archive fails, so the code says nothing |
+| Replay every ledger | The cost of a sync |
+| **Execute the next ledger of each inexact state file** | Chosen. The last state file has none, so its own 64 ledgers are executed from the previous one |
+
+Those 64 ledgers also decide after a divergence: they give the true outputs, and so tell a false merge from a fault of the engine. If they cannot be executed, a divergence with the header's results counts as a false merge.
+The passphrase is the stated or public one that a transaction's hash proves. Each goroutine keeps its last session open, since a bucket file that nobody uses is reread when it is opened.
+
+Measured on three busy cores, in three alternated runs:
+
+| Archive | Seconds before | After | Inexact before | After |
+|---|---|---|---|---|
+| 20,031 ledgers, protocol 9, 50,000 accounts, 428 MB (795 MB fetched after) | 2.05, 2.33, 1.83 | 6.71, 6.01, 7.99 | 628 | 0 |
+| 1,088 public ledgers, protocol 8 (one run, two cores) | 0.33 | 0.36 | 15 | 4 |
+| stellar-core's chain `all` (likewise) | 0.09 | 0.12 | 13 | 0 |
+
+Each execution loads the order book, which was not measured at the size that the public network had at protocol 11.
+
 ## What is left
 
-- `scan` cannot prove levels 2 and 3 exactly. The next ledger commits both, and by the next checkpoint their superseded entries are merged away, so only that ledger's header covers them, and that needs execution.
-  `TestFalseOutputThatPassesIsCountedAsInexact` removes each entry of each output in turn: the result is refuted or counted, never exact. The report's last line says "Not proven".
+- With `--from`, a deep merge that begins below the range and is committed above it is only compared with its inputs. `TestFalseDeepOutputThatPassesIsCountedAsInexact` shows that it is counted.
+- A private network's archive whose state files all omit or falsify the passphrase cannot be executed. Its merges are counted too.
 
 ## Which check `scan` applies
 
@@ -73,4 +96,4 @@ That choice trusted the wrong copy, and left the files that an earlier release h
 |---|---|
 | Into level 4 or deeper, and committed within the scan | The state file after the commit has that bucket |
 | Into level 1, or into level 4 or deeper and begun within the scan | The merge is run again |
-| Any other | The output has exactly the entries of its inputs, less those that a newer level supersedes |
+| Any other | The output has exactly the entries of its inputs, less those that a newer level supersedes. In levels 2 and 3, execution decides what that leaves open |

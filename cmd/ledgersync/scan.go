@@ -33,7 +33,8 @@ func newScanCommand() *cobra.Command {
 		Long: `Scan reads every header, transactions, results, state and bucket file of the
 selected checkpoints, for any protocol version, and lists each file that is bad
 or missing. It also checks the pending merges of the state files, as
-stellar-core needs them, and counts those that only a sync can prove exactly.
+stellar-core needs them, and counts those that it cannot prove exactly. Before
+protocol 12, that executes one ledger of each checkpoint.
 URL is an http, https, s3, gs or file URL, or a directory.
 
 Without a trusted hash, a clean scan shows only that the archive is

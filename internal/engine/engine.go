@@ -182,6 +182,8 @@ func (e *UnsupportedError) Error() string {
 type DivergenceError struct {
 	Ledger chain.Sequence
 	Detail string // the header fields that differ, with expected and actual values
+	// HasAnchoredResults is true if the transactions had the results that the header states.
+	HasAnchoredResults bool
 }
 
 func (e *DivergenceError) Error() string {

@@ -23,7 +23,9 @@ import (
 type stateRecord struct {
 	checkpoint chain.Sequence
 	isRoot     bool
-	levels     [archive.LevelCount]levelRecord
+	// inexactShallowCount is the number of merges that are left to proveByExecution.
+	inexactShallowCount uint8
+	levels              [archive.LevelCount]levelRecord
 }
 
 type levelRecord struct {
@@ -41,7 +43,8 @@ func (r *stateRecord) getPath() string {
 // checkMerges checks what it can of state, and records it for checkRemainingMerges. Its buckets are still to be queued.
 func (s *scanner) checkMerges(ctx context.Context, state *archive.State, isRoot bool) {
 	record := &stateRecord{checkpoint: state.CurrentLedger, isRoot: isRoot}
-	if err := cmp.Or(checkMergeStates(state), s.checkShallowMerges(ctx, state)); err != nil {
+	if err := cmp.Or(checkMergeStates(state), s.checkShallowMerges(ctx, state, record)); err != nil {
+		record.inexactShallowCount = 0
 		s.recordMergeError(record, record.checkpoint, err)
 	}
 	s.mutex.Lock()
@@ -54,6 +57,15 @@ func (s *scanner) checkMerges(ctx context.Context, state *archive.State, isRoot 
 		}
 	}
 	s.states = append(s.states, record)
+	s.addPassphrase(state.NetworkPassphrase)
+}
+
+// addPassphrase requires the mutex.
+func (s *scanner) addPassphrase(passphrase string) {
+	const maxPassphrases = 64
+	if len(s.statedPassphrases) < maxPassphrases && !slices.Contains(s.statedPassphrases, passphrase) {
+		s.statedPassphrases = append(s.statedPassphrases, passphrase)
+	}
 }
 
 // errRefusedMerge reports a form that stellar-core's HistoryArchiveState::containsValidBuckets refuses.
@@ -78,7 +90,7 @@ func checkMergeStates(state *archive.State) error {
 	return nil
 }
 
-func (s *scanner) checkShallowMerges(ctx context.Context, state *archive.State) error {
+func (s *scanner) checkShallowMerges(ctx context.Context, state *archive.State, record *stateRecord) error {
 	var indexes []int
 	for index := bucketlist.FirstProvableLevel - 1; index > 0; index-- { // The first loads the inputs of all.
 		if state.Levels[index].Next.State == archive.NextOutput {
@@ -88,19 +100,15 @@ func (s *scanner) checkShallowMerges(ctx context.Context, state *archive.State) 
 	checker := bucketlist.NewMergeChecker(nil, state, s.newBucketFetcher(state.CurrentLedger))
 	defer checker.Close()
 	for _, index := range indexes {
-		if err := s.checkOutput(ctx, checker, index); err != nil {
+		isExact, err := checker.CheckOutput(ctx, index)
+		if err != nil {
 			return err
+		}
+		if !isExact {
+			record.inexactShallowCount++
 		}
 	}
 	return nil
-}
-
-func (s *scanner) checkOutput(ctx context.Context, checker *bucketlist.MergeChecker, index int) error {
-	isExact, err := checker.CheckOutput(ctx, index)
-	if err == nil && !isExact {
-		s.inexactMergeCount.Add(1)
-	}
-	return err
 }
 
 // newBucketFetcher returns a function whose first read of a bucket is the scan's check of that file.
@@ -155,6 +163,18 @@ func (s *scanner) checkRemainingMerges(ctx context.Context) {
 		}
 		p.checkRecord(ctx, record)
 	}
+	p.proveByExecution(ctx)
+}
+
+func (p *mergeProver) openDirectory() (err error) {
+	if p.directory != nil {
+		return nil
+	}
+	if p.directoryPath, err = os.MkdirTemp("", "ledgersync-scan-"); err != nil {
+		return err
+	}
+	p.directory, err = bucketlist.OpenDirectory(p.directoryPath, bucketlist.DirectoryOptions{})
+	return err
 }
 
 func (p *mergeProver) checkRecord(ctx context.Context, record *stateRecord) {
@@ -204,21 +224,20 @@ func (p *mergeProver) checkDeepMerge(ctx context.Context, record *stateRecord, i
 }
 
 // checkUncommittedMerge runs the merge again. before has its shadows, and may be nil.
-func (p *mergeProver) checkUncommittedMerge(ctx context.Context, record *stateRecord, index int, before *stateRecord) (err error) {
-	if p.directory == nil {
-		if p.directoryPath, err = os.MkdirTemp("", "ledgersync-scan-"); err != nil {
-			return err
-		}
-		if p.directory, err = bucketlist.OpenDirectory(p.directoryPath, bucketlist.DirectoryOptions{}); err != nil {
-			return err
-		}
+func (p *mergeProver) checkUncommittedMerge(ctx context.Context, record *stateRecord, index int, before *stateRecord) error {
+	if err := p.openDirectory(); err != nil {
+		return err
 	}
 	checker := bucketlist.NewMergeChecker(p.directory, p.restoreState(record), p.pool.GetBucket)
 	defer checker.Close()
-	if before == nil {
-		return p.checkOutput(ctx, checker, index)
+	if before != nil {
+		return checker.RecomputeOutput(ctx, index, &p.restoreState(before).Levels)
 	}
-	return checker.RecomputeOutput(ctx, index, &p.restoreState(before).Levels)
+	isExact, err := checker.CheckOutput(ctx, index)
+	if err == nil && !isExact {
+		p.inexactMergeCount.Add(1)
+	}
+	return err
 }
 
 func (p *mergeProver) findRecord(checkpoint chain.Sequence) *stateRecord {

@@ -44,6 +44,9 @@ func TestTruePendingMergesPassInEveryRange(t *testing.T) {
 					if require.NoError(t, err); !report.IsClean {
 						t.Fatalf("ledgers %d to %d: expected a clean report, actual %+v", from, checkpoint, report)
 					}
+					if report.Range.First == 1 {
+						require.Zero(t, report.InexactMerges, "ledgers 1 to %d", checkpoint)
+					}
 				}
 			}
 		})
@@ -171,46 +174,74 @@ func TestInputsInPlaceOfAnOutputAreListed(t *testing.T) {
 	}
 }
 
-// Each forged output lacks one entry of the true one. Not all can be refuted, but none may count as exact.
-func TestFalseOutputThatPassesIsCountedAsInexact(t *testing.T) {
-	t.Parallel()
-	const checkpoint = 703
-	directory := generateArchive(t, checkpoint, scenario.Upgrade{0, 9})
+// listUnrefutedOutputs returns the outputs of the merge into the level with index that lack one entry, and that no bucket refutes.
+func listUnrefutedOutputs(t *testing.T, directory string, checkpoint chain.Sequence, index int) (outputs []chain.Hash) {
 	fetchBucket := func(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		compressed, err := os.ReadFile(filepath.Join(directory, archive.GetBucketPath(hash)))
 		return errors.Join(err, consume(archive.NewDecompressor(bytes.NewReader(compressed))))
 	}
+	original, err := os.ReadFile(filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)))
+	require.NoError(t, err)
+	for recordIndex, recordCount := 0, 1; recordIndex < recordCount; recordIndex++ {
+		state, err := archive.ParseState(original)
+		require.NoError(t, err)
+		next := &state.Levels[index].Next
+		next.Output = editBucket(t, directory, next.Output, func(records [][]byte) [][]byte {
+			recordCount = len(records)
+			return slices.Delete(records, recordIndex, recordIndex+1)
+		})
+		checker := bucketlist.NewMergeChecker(nil, state, fetchBucket)
+		isExact, err := checker.CheckOutput(t.Context(), index)
+		checker.Close()
+		if errors.Is(err, bucketlist.ErrFalseMerge) {
+			continue
+		}
+		require.NoError(t, err)
+		require.False(t, isExact, "level %d without entry %d", index, recordIndex)
+		outputs = append(outputs, next.Output)
+	}
+	require.NotEmpty(t, outputs, "expected a chain with an entry of level %d that is superseded after its merge began", index)
+	return outputs
+}
+
+func TestFalseOutputThatNoBucketRefutesIsListed(t *testing.T) {
+	t.Parallel()
+	const checkpoint = 703
+	directory := generateArchive(t, checkpoint+chain.CheckpointLedgers, scenario.Upgrade{0, 9})
+	path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)
+	forgeries := map[int]chain.Hash{}
+	for _, index := range []int{2, 3} {
+		forgeries[index] = listUnrefutedOutputs(t, directory, checkpoint, index)[0]
+	}
+	requireRefusals := func(options scan.Options, expectedReason string) {
+		for index, output := range forgeries {
+			requireRefusal(t, options, path, expectedReason, func(state *archive.State) { state.Levels[index].Next.Output = output })
+		}
+	}
+	requireRefusals(scan.Options{URL: directory}, "false pending merge of level")
+	requireRefusals(scan.Options{URL: directory, From: checkpoint, To: checkpoint}, "false pending merge of level")
+
+	require.NoError(t, os.Remove(filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint-64))))
+	requireRefusals(scan.Options{URL: directory, From: checkpoint}, "false pending merge: ledger 704")
+	report, err := scan.Run(t.Context(), scan.Options{URL: directory, From: checkpoint, To: checkpoint})
+	require.NoError(t, err)
+	require.True(t, report.IsClean, "a file below the range is no problem")
+	require.GreaterOrEqual(t, report.InexactMerges, uint64(len(forgeries)))
+}
+
+// The shadows of this merge are in a state file below the range, and its commit is above it.
+func TestFalseDeepOutputThatPassesIsCountedAsInexact(t *testing.T) {
+	t.Parallel()
+	const checkpoint = 703
+	directory := generateArchive(t, checkpoint, scenario.Upgrade{0, 9})
 	path := filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint))
 	original, err := os.ReadFile(path)
 	require.NoError(t, err)
-	var unrefuted *archive.State
-	for index := 1; index <= 4; index++ {
-		for recordIndex, recordCount := 0, 1; recordIndex < recordCount; recordIndex++ {
-			state, err := archive.ParseState(original)
-			require.NoError(t, err)
-			next := &state.Levels[index].Next
-			next.Output = editBucket(t, directory, next.Output, func(records [][]byte) [][]byte {
-				recordCount = len(records)
-				return slices.Delete(records, recordIndex, recordIndex+1)
-			})
-			checker := bucketlist.NewMergeChecker(nil, state, fetchBucket)
-			isExact, err := checker.CheckOutput(t.Context(), index)
-			checker.Close()
-			if errors.Is(err, bucketlist.ErrFalseMerge) {
-				continue
-			}
-			if err != nil || isExact {
-				t.Fatalf("level %d without entry %d: expected a refusal or an inexact result, actual error %v", index, recordIndex, err)
-			}
-			unrefuted = state
-		}
-	}
-	if unrefuted == nil {
-		t.Fatal("expected a chain with an entry that is superseded after its merge began")
-	}
-	require.NoError(t, os.WriteFile(path, unrefuted.Encode(), 0o600))
+	state, err := archive.ParseState(original)
+	require.NoError(t, err)
+	state.Levels[4].Next.Output = listUnrefutedOutputs(t, directory, checkpoint, 4)[0]
+	require.NoError(t, os.WriteFile(path, state.Encode(), 0o600))
 	report, err := scan.Run(t.Context(), scan.Options{URL: directory, From: checkpoint})
-	if require.NoError(t, err); report.InexactMerges == 0 {
-		t.Errorf("expected an inexact merge, actual %+v", report)
-	}
+	require.NoError(t, err)
+	require.NotZero(t, report.InexactMerges)
 }

@@ -49,7 +49,7 @@ type Report struct {
 	// checked only for presence and format.
 	UnverifiedCheckpoints []chain.Sequence `json:"unverified_checkpoints"`
 	// InexactMerges counts the pending merges whose outputs agree with their inputs, but have
-	// or omit a superseded entry of which only replay shows whether it was shadowed.
+	// or omit a superseded entry of which no ledger that the scan could execute shows whether it was shadowed.
 	InexactMerges uint64 `json:"inexact_merges"`
 	// Incomplete is why the scan stopped early, or empty.
 	Incomplete string `json:"incomplete,omitempty"`

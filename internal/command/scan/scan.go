@@ -83,6 +83,8 @@ type scanner struct {
 	links     []link
 	problems  []foundProblem
 	doneCount uint64
+	// statedPassphrases holds the distinct values of the state files.
+	statedPassphrases []string
 }
 
 type foundProblem struct {

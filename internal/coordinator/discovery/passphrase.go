@@ -11,9 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stellar/go-stellar-sdk/network"
-
 	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/mirror"
@@ -28,9 +27,6 @@ const passphraseTimeout = httpclient.StallTimeout / 2
 
 // minRetryDelay is the first delay after a failed attempt.
 const minRetryDelay = protocol.HeartbeatInterval / 2
-
-// publicPassphrases are tried for archives whose state files name none.
-var publicPassphrases = []string{network.PublicNetworkPassphrase, network.TestNetworkPassphrase, network.FutureNetworkPassphrase}
 
 // passphraseSearch is the outcome of the latest attempt.
 type passphraseSearch struct {
@@ -172,6 +168,7 @@ func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passp
 
 // findCandidate returns the passphrase that matches accepts, or "" and the answers that were not definite.
 func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passphrase string) bool) (passphrase string, outages []protocol.MirrorAnswer) {
+	publicPassphrases := replay.ListPublicPassphrases()
 	if index := slices.IndexFunc(publicPassphrases, matches); index >= 0 {
 		return publicPassphrases[index], nil
 	}

@@ -29,26 +29,11 @@ type passphraseProof struct {
 
 // newPassphraseProof returns the proof that a ledger with an anchored header gives, or nil. It verifies the other records itself.
 func newPassphraseProof(ledger *chain.Ledger) *passphraseProof {
-	if hash := ledger.Hash; ledger.Sequence == 1 {
-		return &passphraseProof{1, func(passphrase string) bool { return replay.ComputeGenesisHash(passphrase) == hash }}
-	}
-	header, headerError := archive.ParseHeader(ledger.Header)
-	if headerError != nil || archive.CountResults(ledger.Results) == 0 {
+	matches := replay.NewPassphraseMatcher(ledger)
+	if matches == nil {
 		return nil
 	}
-	record, recordError := archive.VerifyTransactionsRecord(&header, ledger.Transactions)
-	results, resultsError := archive.VerifyResultsRecord(&header, ledger.Results)
-	envelopes, err := archive.AppendEnvelopes(nil, record)
-	if cmp.Or(recordError, resultsError, err) != nil {
-		return nil
-	}
-	expected := archive.GetFirstResultHash(results)
-	return &passphraseProof{ledger.Sequence, func(passphrase string) bool {
-		return slices.ContainsFunc(envelopes, func(envelope []byte) bool {
-			actual, err := archive.ComputeTransactionHash(archive.ComputeNetworkID(passphrase), envelope)
-			return err == nil && actual == expected
-		})
-	}}
+	return &passphraseProof{ledger.Sequence, matches}
 }
 
 // passphraseProver descends the header chain from trusted hashes to a ledger that proves the passphrase.

@@ -181,7 +181,10 @@ func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifi
 		if expected.resultSetHash != s.closer.previous.resultSetHash {
 			s.divergentResults = ledger.Results
 		}
-		return ledger, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: describeDifferences(&expected, &s.closer.previous) + advice}
+		return ledger, &engine.DivergenceError{
+			Ledger: anchored.Sequence, Detail: describeDifferences(&expected, &s.closer.previous) + advice,
+			HasAnchoredResults: expected.resultSetHash == s.closer.previous.resultSetHash,
+		}
 	}
 	return ledger, err
 }
