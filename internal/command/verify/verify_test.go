@@ -112,7 +112,7 @@ func TestRun(t *testing.T) {
 			n.removeCopies(64, "a")
 			n.problems = []protocol.Problem{{Party: protocol.PartyCluster, Source: "c", Message: "unreachable"}}
 		}},
-		{name: "missing copy beside a damaged index", expectedDamage: []string{"64..127  1 of 2"}, expectedProblems: 1, change: func(n *testNode) {
+		{name: "missing copy and damaged index", expectedDamage: []string{"64..127  1 of 2"}, expectedProblems: 1, change: func(n *testNode) {
 			n.removeCopies(64, "a")
 			n.problems = []protocol.Problem{{Party: protocol.PartyLocalDisk, Source: "a", Message: "index"}}
 		}},

@@ -75,8 +75,8 @@ func (r *Reader) checkUnchangedRanges(ctx context.Context, ledgers chain.Range, 
 	}
 	result.Problems = append(result.Problems, current.Problems...)
 	for _, check := range current.Segments {
-		isRepeated := check.Receipt != nil && slices.ContainsFunc(changed, func(part chain.Range) bool { return areIntersecting(part, check.Range) })
-		if !isRepeated {
+		isRepeated := slices.ContainsFunc(changed, func(part chain.Range) bool { return areIntersecting(part, check.Range) })
+		if !isRepeated || check.Receipt == nil { // A damaged copy is quarantined, so no later check finds it.
 			result.Segments = append(result.Segments, check)
 		}
 	}
