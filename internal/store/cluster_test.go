@@ -124,6 +124,8 @@ type host struct {
 	setPaused func(isPaused bool)
 	// addDelay delays what the host sends to other, if both are in memory.
 	addDelay func(other host, delay time.Duration) (remove func())
+	// limitRate limits what the host sends to other on each connection, if both are in memory.
+	limitRate func(other host, bytesPerSecond int) (remove func())
 }
 
 // runInBubble runs test on virtual time, beside other tests.
@@ -157,7 +159,11 @@ func newMemoryHosts(t testing.TB) func(name string) host {
 			otherName, _, _ := strings.Cut(other.listener.Addr().String(), ":")
 			return network.AddDelay([]string{name}, []string{otherName}, delay)
 		}
-		return host{listener: listener, dial: client.Dial, addDelay: addDelay, setPaused: func(isPaused bool) {
+		limitRate := func(other host, bytesPerSecond int) func() {
+			otherName, _, _ := strings.Cut(other.listener.Addr().String(), ":")
+			return network.LimitRate([]string{name}, []string{otherName}, bytesPerSecond)
+		}
+		return host{listener: listener, dial: client.Dial, addDelay: addDelay, limitRate: limitRate, setPaused: func(isPaused bool) {
 			if isPaused {
 				server.Freeze()
 			} else {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/transport"
@@ -30,6 +31,38 @@ func isPipelined(request any) bool {
 		return request.Range.Count() == 1
 	}
 	return false
+}
+
+// isBulk reports whether request is a part of a bucket or of an index. A worker's start needs dozens of buckets at once, so
+// these have their own connections, hedge delay and share of the memory, and no other read queues behind them.
+func isBulk(request any) bool {
+	switch request := request.(type) {
+	case *readFileRequest:
+		return request.File.Category == archive.CategoryBucket
+	case *index.PageRequest:
+		return true
+	}
+	return false
+}
+
+// callChannel is the HTTP/2 connections of one class of calls.
+type callChannel struct {
+	client  *http.Client
+	latency latencyEstimate
+}
+
+func newCallChannel(credentials *transport.Credentials) *callChannel {
+	client := transport.NewCallClient(credentials)
+	client.Transport.(*http.Transport).MaxConnsPerHost = maxPeerConnections
+	return &callChannel{client: client}
+}
+
+// selectChannel returns the channel for request as an HTTP/2 request.
+func (r *Reader) selectChannel(request any) *callChannel {
+	if isBulk(request) {
+		return r.bulkCalls
+	}
+	return r.largeCalls
 }
 
 type peerRequest struct {
@@ -137,8 +170,9 @@ type peerCalls[Reply any] struct {
 	reader   *Reader
 	local    *localStore
 	envelope peerRequest
-	// procedure is empty for a pipelined operation. Otherwise ctx ends its HTTP/2 requests.
+	// procedure is empty for a pipelined operation. Otherwise ctx ends its HTTP/2 requests, which use client.
 	procedure string
+	client    *http.Client
 	ctx       context.Context
 	cancel    context.CancelFunc
 	latency   *latencyEstimate // of calls of this size
@@ -171,7 +205,8 @@ func (o operation[Request, Reply]) prepareCalls(r *Reader, local *localStore, de
 	}
 	r.hasCalledPeers.Store(true)
 	if !isPipelined(request) {
-		calls.latency = &r.largeCallLatency
+		channel := r.selectChannel(request)
+		calls.client, calls.latency = channel.client, &channel.latency
 		calls.procedure = o.getProcedure()
 		calls.ctx, calls.cancel = context.WithCancel(context.Background())
 	}
@@ -192,10 +227,11 @@ func (p *peer) addressTo(envelope peerRequest) (*peerRequest, *storeCoverage) {
 	return &envelope, covered
 }
 
-func requestReply[Reply any](ctx context.Context, r *Reader, target *peer, procedure string, template peerRequest) arrival[Reply] {
+func requestReply[Reply any](ctx context.Context, r *Reader, client *http.Client, target *peer, procedure string, template peerRequest,
+) arrival[Reply] {
 	envelope, covered := target.addressTo(template)
 	startTime := time.Now()
-	reply, err := transport.Call[peerRequest, peerReply[Reply]](ctx, r.httpClient, target.Address, procedure, envelope)
+	reply, err := transport.Call[peerRequest, peerReply[Reply]](ctx, client, target.Address, procedure, envelope)
 	r.logSlowStep("call", envelope.Operation, target.Name, startTime, err)
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		target.markFailed()
@@ -206,7 +242,7 @@ func requestReply[Reply any](ctx context.Context, r *Reader, target *peer, proce
 // callPeer makes one attempt, as an HTTP/2 request.
 func (o operation[Request, Reply]) callPeer(ctx context.Context, r *Reader, local *localStore, target *peer, request *Request,
 ) outcome[Reply] {
-	result := requestReply[Reply](ctx, r, target, o.getProcedure(), o.newEnvelope(r, local, request))
+	result := requestReply[Reply](ctx, r, r.selectChannel(request).client, target, o.getProcedure(), o.newEnvelope(r, local, request))
 	return result.getOutcome(local)
 }
 
@@ -216,7 +252,7 @@ func (c *peerCalls[Reply]) start(targets []*peer) {
 	for _, target := range targets {
 		if c.procedure != "" {
 			go func() {
-				c.arrivals <- requestReply[Reply](c.ctx, c.reader, target, c.procedure, c.envelope)
+				c.arrivals <- requestReply[Reply](c.ctx, c.reader, c.client, target, c.procedure, c.envelope)
 				c.reader.options.ObserveWait(WaitLargeCall, time.Since(startTime))
 			}()
 			continue

@@ -59,15 +59,30 @@ func getFirstLedger(request any) chain.Sequence {
 // segmentShareCount is large, so that few segments have the share of one whose reads block.
 const segmentShareCount = 1021
 
-type segmentShares struct {
-	shareBytes int64
-	semaphores [segmentShareCount]*semaphore.Weighted
+// memoryShare is a part of the memory for the requests of peers. It admits in order of arrival.
+type memoryShare struct {
+	capacityBytes int64
+	used          *semaphore.Weighted
 }
 
+func newMemoryShare(capacityBytes int64) memoryShare {
+	return memoryShare{capacityBytes, semaphore.NewWeighted(capacityBytes)}
+}
+
+// acquire waits for sizeBytes, or for the whole share if that is smaller.
+func (s memoryShare) acquire(ctx context.Context, sizeBytes int64) (release func(), _ error) {
+	sizeBytes = min(sizeBytes, s.capacityBytes)
+	if err := s.used.Acquire(ctx, sizeBytes); err != nil {
+		return nil, err
+	}
+	return func() { s.used.Release(sizeBytes) }, nil
+}
+
+type segmentShares [segmentShareCount]memoryShare
+
 func newSegmentShares(shareBytes int64) (shares segmentShares) {
-	shares.shareBytes = shareBytes
-	for index := range shares.semaphores {
-		shares.semaphores[index] = semaphore.NewWeighted(shareBytes)
+	for index := range shares {
+		shares[index] = newMemoryShare(shareBytes)
 	}
 	return shares
 }
@@ -83,18 +98,37 @@ func (r *Reader) reservePeerMemory(ctx context.Context, local *localStore, reque
 	if _, isFile := request.(*readFileRequest); isFile && sizeBytes >= ledgerBucketBytes {
 		shares = &r.derivedFileShares
 	}
-	share, shareBytes := shares.semaphores[local.segmentSize.Index(getFirstLedger(request))%segmentShareCount], min(sizeBytes, shares.shareBytes)
-	if err := share.Acquire(ctx, shareBytes); err != nil {
+	releaseShare, err := shares[local.segmentSize.Index(getFirstLedger(request))%segmentShareCount].acquire(ctx, sizeBytes)
+	if err != nil {
 		return nil, err
 	}
-	grant, err := r.peerMemory.Acquire(ctx, sizeBytes)
+	releaseGrant, err := r.acquirePeerGrant(ctx, sizeBytes, isBulk(request))
 	if err != nil {
-		share.Release(shareBytes)
+		releaseShare()
 		return nil, err
 	}
 	return func() {
-		share.Release(shareBytes)
-		context.AfterFunc(ctx, grant.Release) // ctx ends once the reply is encoded and sent.
+		releaseShare()
+		context.AfterFunc(ctx, releaseGrant) // ctx ends once the reply is encoded and sent.
+	}, nil
+}
+
+// acquirePeerGrant leaves half of the budget to the requests that are not bulk. Buckets hold their memory while they wait for a core.
+func (r *Reader) acquirePeerGrant(ctx context.Context, sizeBytes int64, isBulk bool) (release func(), err error) {
+	releaseShare := func() {}
+	if isBulk {
+		if releaseShare, err = r.bulkShare.acquire(ctx, sizeBytes); err != nil {
+			return nil, err
+		}
+	}
+	grant, err := r.peerMemory.Acquire(ctx, sizeBytes)
+	if err != nil {
+		releaseShare()
+		return nil, err
+	}
+	return func() {
+		grant.Release()
+		releaseShare()
 	}, nil
 }
 

@@ -38,6 +38,30 @@ func TestLedgerReadDoesNotQueueBehindDerivedFiles(t *testing.T) {
 	})
 }
 
+func TestDerivedFileDoesNotQueueBehindBuckets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budgetBytes = 512 << 20
+		r := &Reader{
+			peerMemory: admission.NewBudget(budgetBytes), bulkShare: newMemoryShare(budgetBytes / 2),
+			derivedFileShares: newSegmentShares(budgetBytes / 2),
+		}
+		local := &localStore{segmentSize: 64}
+		reserveFile := func(ctx context.Context, category archive.Category, checkpoint chain.Sequence) error {
+			_, err := r.reservePeerMemory(ctx, local, &readFileRequest{File: archive.File{Category: category}, Checkpoint: checkpoint})
+			return err
+		}
+		for i := range chain.Sequence(100) {
+			go func() { _ = reserveFile(t.Context(), archive.CategoryBucket, 64*i+63) }()
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := reserveFile(ctx, archive.CategoryTransactions, 63); err != nil {
+			t.Errorf("expected memory for a transactions file, actual error %v", err)
+		}
+	})
+}
+
 func TestBucketDerivationWaitsForASlotUnlessItsHolderBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, start := &Reader{bucketSlots: semaphore.NewWeighted(1)}, time.Now()

@@ -75,15 +75,15 @@ type Options struct {
 // for the Check methods and the derivation of a bucket, each call and each step of an iterator takes bounded time.
 type Reader struct {
 	options        Options
-	httpClient     *http.Client
 	pipelineClient *http.Client
 	// pipelineHandlers is by the name of the operation.
 	pipelineHandlers map[string]pipelineHandler
 	ctx              context.Context // ends at Close
 	cancel           context.CancelFunc
 	plans            planCache
-	// smallCallLatency is that of pipelined calls, and largeCallLatency that of the others, which may derive a file.
-	smallCallLatency, largeCallLatency latencyEstimate
+	// smallCallLatency is that of pipelined calls. Of the others, bulkCalls carries those that are isBulk.
+	smallCallLatency      latencyEstimate
+	largeCalls, bulkCalls *callChannel
 	// hasCalledPeers is set by each read that needs a peer, and cleared by ProbePeers.
 	hasCalledPeers atomic.Bool
 	caches         *GenerationCache[ledgerCache]
@@ -93,6 +93,8 @@ type Reader struct {
 	// segmentShares bounds the part of peerMemory that reads one segment, by its index modulo their number.
 	// Derived files have derivedFileShares instead: a share is FIFO, so small reads would queue behind them.
 	segmentShares, derivedFileShares segmentShares
+	// bulkShare bounds the part of peerMemory for the requests that are isBulk.
+	bulkShare memoryShare
 	// bucketSlots has one for each core; see admitBucketDerivation.
 	bucketSlots *semaphore.Weighted
 
@@ -120,7 +122,8 @@ type Reader struct {
 func New(options Options) *Reader {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Reader{
-		options: options, httpClient: transport.NewCallClient(options.Credentials), ctx: ctx, cancel: cancel,
+		options: options, ctx: ctx, cancel: cancel,
+		largeCalls: newCallChannel(options.Credentials), bulkCalls: newCallChannel(options.Credentials),
 		pipelineClient: transport.NewBulkClient(options.Credentials), pipelineHandlers: map[string]pipelineHandler{},
 		caches:        NewGenerationCache(func() *ledgerCache { return newLedgerCache(options.CacheBytes) }),
 		peerMemory:    admission.NewBudget(options.PeerMemoryBytes),
@@ -129,7 +132,7 @@ func New(options Options) *Reader {
 		status:    &batchedCall[protocol.Status]{ctx: ctx, leader: options.Leader, procedure: protocol.GetStatusProcedure},
 		timeline:  &batchedCall[protocol.Timeline]{ctx: ctx, leader: options.Leader, procedure: protocol.GetTimelineProcedure},
 	}
-	r.httpClient.Transport.(*http.Transport).MaxConnsPerHost = maxPeerConnections
+	r.bulkShare = newMemoryShare(options.PeerMemoryBytes / 2)
 	r.bucketSlots = semaphore.NewWeighted(int64(machine.GetCoreCount()))
 	r.peers.Store(new([]*peer))
 	r.restoreState()
@@ -141,7 +144,8 @@ func New(options Options) *Reader {
 func (r *Reader) Close() {
 	r.cancel()
 	r.deriver.Close()
-	r.httpClient.CloseIdleConnections()
+	r.largeCalls.client.CloseIdleConnections()
+	r.bulkCalls.client.CloseIdleConnections()
 	r.pipelineClient.CloseIdleConnections()
 }
 
