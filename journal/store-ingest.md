@@ -69,3 +69,35 @@ the newer one would silently roll the watermark back, so each generation is writ
 
 A client cannot infer progress from its own writes: megabytes wait in socket buffers, and a sync sends nothing at all. The
 store therefore sends `102 Processing` every 500 ms, and the client fails only after 3 s without any sign.
+
+## Proving uploads
+
+A store believed the hashes that an upload of new ledgers states ([the bug](bugs/forged-new-history.md)). The rule was to prove each upload before the watermark passes if that costs at most 5% of the time to synced.
+
+Measured with `sim run` on five cores: `mainnet-cluster.json` cut to 50,000 ledgers (3M transactions), with three stores, two replicas, four workers, `remote_level` 5 and no faults. The rows alternated, and every run had the same content digest.
+
+| Uploads that are proven at once | Seconds to synced | Core-seconds of the stores | A live ledger is durable after, median ms |
+|---|---|---|---|
+| Only those with settled ledgers, as before | 39.3, 34.1, 44.0 | 25, 20, 23 | 394, 410, 303 |
+| All, with their objects and index runs | 60.6, 61.1, 64.9 | 147, 145, 154 | 337, 457, 488 |
+| **Also the short segments** | 35.5, 34.7, 34.1 | 21, 21, 20 | 315, 371, 422 |
+
+A proof costs 21 µs for each copy of a transaction, so two copies cost about as much as the workers' whole replay. On 175 workers that is a projected 5,000 core-seconds for the stores' 72 cores, or 70 s in a sync of 100.
+Five percent are 360 core-seconds there, or 1.5 µs a copy. Cheaper proofs were timed on one idle core, over a sixth of those segments:
+
+| Proof | µs a transaction | What a forger could still change |
+|---|---|---|
+| Only the hashes of headers, sets and results, without decoding the meta | 2.4 | The meta, and so every balance; the buckets; the index |
+| `Reader.Check` | 10.0 | Meta that agrees with the buckets; the index |
+| Building the index run, in addition | 8.5 | Meta that agrees with the buckets |
+
+Even the first is a projected 9% of all CPU time of the run above, and 8 s on the cluster's stores, which are 95% busy in the middle of a sync. It was not built.
+
+Chosen:
+
+- **A short segment is proven at once**, and indexed by the store. At the tip, every other upload has settled ledgers, so a following node stitches no unproven ledger. The latency did not change measurably, in 6 to 12 ledgers a run.
+  This proof takes no slot and reads no object or other segment, so neither `verify` nor a large bucket delays the watermark.
+- **The scrub proves each stitched segment once, with its objects**, from 30 s after the store's latest full segment. A false one is quarantined, and copied or replayed. The log `proven` spares a restart the work, and `verify` adds to it.
+  It uses half of one core, so a store with 13M transactions takes a projected 5 minutes.
+
+Not built: a budget of CPU time that proves uploads until it is spent. The bug's script would pass, since it uploads to an idle store, and a real sync would be as open as before.

@@ -52,6 +52,9 @@ func (s *server) startMaintenance() {
 		segments.ScrubSegments(s.ctx, sink)
 		s.metrics.scrubPasses.Inc()
 	})
+	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
+		segments.ProveSegments(s.ctx, s.options.ScrubBytesPerSecond)
+	})
 }
 
 // isSegmentAwaited reports whether a segment with ledger may still arrive: from a copy, however long that takes, or

@@ -8,8 +8,9 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// A worker's word is enough for new ledgers, but never for those whose content the node has settled: a further
-// copy with the stitched receipt and other bytes would be served, and could outlast the true ones.
+// A worker's word is enough for a full segment of new ledgers until the scrub proves it, but never for
+// ledgers whose content the node has settled: a further copy with the stitched receipt and other bytes would be served,
+// and could outlast the true ones.
 
 // startSettledRead returns a function that reports whether ledger may have been settled before this call. The store's
 // own record can be of any age, so the voters are asked while the upload arrives. If they do not answer, the result is true.

@@ -23,7 +23,9 @@ type entry struct {
 	isCurrentFormat atomic.Bool
 	// isStitched marks a segment that clients may read.
 	isStitched atomic.Bool
-	objects    objectState
+	// isProven is set once this store has recomputed the hashes of the file and of its objects.
+	isProven atomic.Bool
+	objects  objectState
 	// checksumMutex lets concurrent reads share one proof of the page checksums.
 	checksumMutex wait.Mutex
 }

@@ -1,11 +1,13 @@
 package segmentstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/index"
@@ -35,16 +37,21 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 }
 
 // PutUntrusted is Put, except for a segment for whose first ledger needsProof is true. That is stored only
-// if it has every hash that it states, and with an index run that the store builds. ctx ends the proof.
+// if it has every hash that it states, and with an index run that the store builds. So is any
+// short segment, except that its objects are left to ProveSegments. ctx ends the proof.
 func (s *Store) PutUntrusted(ctx context.Context, source io.Reader, sizeHintBytes int64, needsProof func(chain.Sequence) bool) error {
 	return s.putSegment(source, sizeHintBytes, func(file *newFile) (bool, error) {
-		if !needsProof(file.receipt.Range.First) {
-			return s.publish(file)
+		prove := s.proveUpload
+		if ledgers := file.receipt.Range; !needsProof(ledgers.First) {
+			if s.table.segmentSize.IsFull(ledgers) {
+				return s.publish(file)
+			}
+			prove = s.proveShortUpload
 		}
 		if err := s.compareWithHeld(file.receipt); !errors.Is(err, ErrNotHeld) {
 			return false, err
 		}
-		if err := s.proveUpload(ctx, file); err != nil {
+		if err := prove(ctx, file); err != nil {
 			return false, err
 		}
 		return s.publish(file)
@@ -118,6 +125,25 @@ func (s *Store) receive(received *newFile, source io.Reader, observer io.Writer)
 	received.added.isCurrentFormat.Store(hasCurrentFormat(reader))
 	s.markObjectsComplete(received.added, objectCount)
 	return nil
+}
+
+// proveShortUpload is on the path from the tip to the watermark, so it waits for no other check, store or object.
+func (s *Store) proveShortUpload(ctx context.Context, file *newFile) error {
+	opened, err := s.files.openFile(file.path, file.added)
+	if err != nil {
+		return err
+	}
+	defer opened.release()
+	result, err := opened.reader.Check(ctx, segment.CheckOptions{BuildsIndex: true})
+	if err != nil {
+		return err
+	}
+	if result.UploadPrefix == nil {
+		file.run, err = opened.reader.BuildIndexRun()
+	} else {
+		file.run, _, err = segment.SplitUpload(bytes.NewReader(result.UploadPrefix))
+	}
+	return err
 }
 
 // proveUpload replaces what the sender has stated of file by what the store computes.
@@ -202,6 +228,9 @@ func (s *Store) publish(file *newFile) (bool, error) {
 		s.checksums.unsaved.add(added, file.checksums)
 		return s.describeAddition(added, receipt)
 	})
+	if s.table.segmentSize.IsFull(receipt.Range) {
+		s.lastFullAddition.Store(new(time.Now()))
+	}
 	if !added.isCurrentFormat.Load() {
 		s.hasUncheckedFormat.Store(true)
 	}

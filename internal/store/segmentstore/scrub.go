@@ -160,6 +160,7 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 			}))
 			switch damage, isDamaged := errors.AsType[*damageError](err); {
 			case err == nil:
+				s.markProven(held)
 				checks[i] = Check{Range: held.id.Range, Receipt: receipt, IsStitched: held.isStitched.Load()}
 			case isDamaged:
 				checks[i] = Check{Range: held.id.Range, Damage: damage.message}

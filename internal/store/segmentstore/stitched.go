@@ -27,7 +27,8 @@ func (s *Store) MarkStitched(ids []chain.SegmentID) {
 func (s *Store) FlushMarks() error {
 	segmentCount, _ := s.GetUsage()
 	listStitched := func() []chain.SegmentID { return listIDs(s.table.listByMark(true)) }
-	return errors.Join(s.marks.Flush(segmentCount, listStitched), s.received.flush(), s.flushObjectlessLog(segmentCount))
+	return errors.Join(s.marks.Flush(segmentCount, listStitched), s.received.flush(),
+		s.flushObjectlessLog(segmentCount), s.flushProvenLog(segmentCount))
 }
 
 // describeAddition returns the report of held, whose receipt is given.

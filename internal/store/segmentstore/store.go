@@ -89,6 +89,9 @@ type Store struct {
 	received  *receivedSet
 	// objectless persists objectState.isEmpty.
 	objectless *statefile.SegmentIDLog
+	proven     *statefile.SegmentIDLog // persists entry.isProven
+	// lastFullAddition is when the latest full segment was published, or nil.
+	lastFullAddition atomic.Pointer[time.Time]
 
 	// rangeMutexes serializes the additions and removals within an aligned range.
 	rangeMutexes [1024]wait.Mutex
@@ -164,6 +167,7 @@ func (s *Store) loadDirectories() ([]chain.SegmentID, error) {
 	}
 	s.table, s.received, s.marks = l.table, l.received, l.marks
 	s.loadObjectlessLog()
+	s.loadProvenLog()
 	s.loadQuarantine() // after the loader, which may have added to it
 	s.Objects, err = objectfiles.Open(objectfiles.Options{
 		FS: s.options.FS, Directory: s.options.Directory, Disk: s.Disk, IsQuarantined: s.suspects.isQuarantined,

@@ -20,6 +20,8 @@ const (
 	ReceivedFileName = "received"
 	// ObjectlessFileName lists the segment files that have no objects.
 	ObjectlessFileName = "objectless"
+	// ProvenFileName lists the segment files whose hashes the store has recomputed.
+	ProvenFileName = "proven"
 )
 
 const (

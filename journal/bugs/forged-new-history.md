@@ -1,0 +1,27 @@
+# Forged new ledgers were served until someone ran `verify`
+
+## Found by
+
+A model acting as an independent tester, on the real programs.
+
+## Symptom
+
+A client with only `worker-secret` uploaded new ledgers with one changed close time and recomputed page checksums. They were stitched and served for good. A fault of the encoder would have lasted as long, since no writer decodes what it stores.
+
+## Cause
+
+A store verified only the page checksums of new ledgers, at the upload and in the scrub.
+
+## Fix
+
+It is partial. A store proves a short segment before it accepts it, and each stitched segment in the scrub once no sync runs. [A proof of every upload](../store-ingest.md#proving-uploads) adds over half to the time of a sync.
+
+Still open: a forged full segment is served until the scrub reaches it, which `limits/k47_forged_new_history_is_stitched.py` shows. The scrub does not rebuild the index run, and no hash of the network covers all of the meta.
+
+## Test
+
+`TestShortUploadMustHaveItsStatedHashes`, `TestForgedSegmentIsQuarantinedAfterTheSync`, `TestSegmentWithAForgedObjectIsQuarantinedAfterTheSync` and `TestProofOfASegmentOutlastsARestart`.
+
+## Cost
+
+Half a core of each store after a sync, a copy or an upgrade, for 20 µs a transaction. A live ledger takes a projected 15 µs longer for each transaction.
