@@ -101,3 +101,39 @@ Chosen:
   It uses half of one core, so a store with 13M transactions takes a projected 5 minutes.
 
 Not built: a budget of CPU time that proves uploads until it is spent. The bug's script would pass, since it uploads to an idle store, and a real sync would be as open as before.
+
+## A store's CPU time in a sync
+
+`perf` over the run above, as shares of the stores' 21 core-seconds. Its stores are mostly idle and its state is small, so the runtime's share is larger than on a cluster, and that of lookups smaller.
+
+| Share | Work | What is left to gain |
+|---|---|---|
+| 17% | The runtime's scheduler and monitor thread | |
+| 16% | Receiving and writing segments, 1.4 s a GB | Little: AES and the kernel are most of it, and the store's own checksums are 4% of it |
+| 12% | Merging index runs | Below |
+| 12% | Loading buckets, of which inflating is two thirds | [An own decoder was rejected](deflate.md) |
+| 7% | The scrub, of which the index is a third | The index's part is decoding, below |
+| 6% | Deriving buckets from meta | |
+| 4% | Encoding buckets | Little: MinLZ's assembly and AES are two thirds, and the store's own copies are 5% of it |
+
+Wrong guess: that stores build index runs. Workers upload them, so the builder's time is the workers'.
+
+### Merging by key
+
+A transaction has 6.5 entries, and a key about two, so a merge now moves each key's ledgers together. Blocks are decoded into columns, the loser tree orders keys, and the bit fields of a block
+lie in a padded buffer, so that no read or write of one branches. The bytes of a merged file are the same.
+
+The runs of 112 segments of that chain, on one core of a machine with a load above 100. The versions alternated.
+
+| | Before | After |
+|---|---|---|
+| Merging 32 uploaded runs, ns an entry | 64, 68, 73 | 38, 44, 41 |
+| Merging 16 files, ns an entry | 65, 70, 70 | 47, 38, 38 |
+| The scrub of those files, ns an entry | 19, 15, 19 | 8.2, 9.0, 8.7 |
+| `BenchmarkIndex`, a transaction's lookup, µs | 20, 22, 15 | 17, 18, 14 |
+| The same, the newest change of an account | 73, 83, 66 | 63, 65, 61 |
+
+The columns and the bit fields were not measured apart. The scrub's row shows the decoder alone.
+
+Failed: a tree loop without the test for suffixes, chosen by the kind of the new head. It was no faster, and it was wrong, since the winner's kind can change on the way up. `TestMergeWritesTheRunOfTheOwnedEntries` finds that.
+The guess for the whole was 25 ns. The tree and the unpredictable length of a group still take a third of the time.

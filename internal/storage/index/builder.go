@@ -39,8 +39,7 @@ func (b *Builder) AddBucket(hash chain.Hash, checkpoint chain.Sequence) {
 // Finish writes the run to output. The Builder must not be used afterwards.
 func (b *Builder) Finish(output io.Writer) error {
 	b.writer = runWriter{
-		output: output, buffer: b.writer.buffer[:0], entries: b.writer.entries[:0],
-		prefixes: b.writer.prefixes[:0], filterLines: b.writer.filterLines,
+		output: output, buffer: b.writer.buffer[:0], prefixes: b.writer.prefixes[:0], filterLines: b.writer.filterLines,
 	}
 	b.orderEntries()
 	// minWindowLength entries fit the CPU's cache, and their loads overlap.

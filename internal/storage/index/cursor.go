@@ -21,6 +21,8 @@ type cursor struct {
 	block        int     // whose entries are loaded, or -1
 	entries      []Entry
 	entryIndex   int
+	// columns, if not nil, receives each block instead of entries. Such a cursor moves only by blocks.
+	columns *blockColumns
 
 	window       []byte // the most recently read data blocks
 	windowOffset int64
@@ -37,8 +39,21 @@ func newCursor(reader *runReader, isScan bool) *cursor {
 	return c
 }
 
+// newColumnCursor returns a cursor that scans the packed blocks of reader.
+func newColumnCursor(reader *runReader) *cursor {
+	c := newCursor(reader, true)
+	c.columns = columnsPool.Get().(*blockColumns)
+	if reader.rulesVersion < firstPackedVersion {
+		c.err = newCorruptionError("key rules have version %d, expected at least %d", reader.rulesVersion, firstPackedVersion)
+	}
+	return c
+}
+
 func (c *cursor) release() {
-	c.reader = nil
+	if c.columns != nil {
+		columnsPool.Put(c.columns)
+	}
+	c.reader, c.columns = nil, nil
 	cursorPool.Put(c)
 }
 
@@ -93,16 +108,29 @@ func (c *cursor) loadBlock(index int) bool {
 		return false
 	}
 	first := parseFixedEntry(c.fences[index*fenceBytes:])
-	if c.reader.rulesVersion >= firstPackedVersion {
-		c.entries, c.err = parsePackedBlock(c.entries, payload, first.Key)
-	} else {
-		c.entries, c.err = appendLegacyEntries(c.entries[:0], payload)
-	}
-	if c.err == nil && compareEntries(c.entries[0], first) != 0 {
+	var parsedFirst Entry
+	if parsedFirst, c.err = c.parseBlock(payload, first.Key); c.err == nil && compareEntries(parsedFirst, first) != 0 {
 		c.err = newCorruptionError("block %d of partition %d does not start with its fence", index, c.partition)
 	}
 	c.block = index
 	return c.err == nil
+}
+
+// parseBlock returns the first entry of the block.
+func (c *cursor) parseBlock(payload []byte, firstKey Key) (first Entry, err error) {
+	switch {
+	case c.columns != nil:
+		err = c.columns.parsePacked(payload, firstKey)
+		return c.columns.getEntry(0, 0), err
+	case c.reader.rulesVersion >= firstPackedVersion:
+		c.entries, err = parsePackedBlock(c.entries, payload, firstKey)
+	default:
+		c.entries, err = appendLegacyEntries(c.entries[:0], payload)
+	}
+	if err != nil {
+		return first, err
+	}
+	return c.entries[0], nil
 }
 
 // seekFirst moves to the first entry of the run.
@@ -111,8 +139,8 @@ func (c *cursor) seekFirst() bool {
 	return c.loadPartition(0) && c.loadBlock(0)
 }
 
-// seekAtOrBelow moves to the last entry that is at most target.
-func (c *cursor) seekAtOrBelow(target *Entry) bool {
+// seekBlock loads the last block that starts at or below target.
+func (c *cursor) seekBlock(target *Entry) bool {
 	if !c.loadPartition(c.reader.findPartition(target)) {
 		return false
 	}
@@ -120,7 +148,12 @@ func (c *cursor) seekAtOrBelow(target *Entry) bool {
 		first := parseFixedEntry(c.fences[i*fenceBytes:])
 		return target.isLess(&first)
 	})
-	if !c.loadBlock(max(block-1, 0)) {
+	return c.loadBlock(max(block-1, 0))
+}
+
+// seekAtOrBelow moves to the last entry that is at most target.
+func (c *cursor) seekAtOrBelow(target *Entry) bool {
+	if !c.seekBlock(target) {
 		return false
 	}
 	c.entryIndex = sort.Search(len(c.entries), func(i int) bool { return target.isLess(&c.entries[i]) }) - 1

@@ -3,6 +3,8 @@ package index
 import (
 	"math"
 	"math/bits"
+
+	"ledgersync/internal/stellar/chain"
 )
 
 // endEntry follows every entry, because no key has its kind.
@@ -11,7 +13,7 @@ var endEntry = Entry{Key: Key{Prefix: math.MaxUint64}}
 // loserTree selects the least of heads with one comparison for each level.
 // Leaf i is node len(heads)+i, and the parent of node n is n/2.
 type loserTree struct {
-	heads  []*Entry
+	heads  []Entry
 	losers []contender // by inner node: the greater of the winners of its subtrees
 	winner int
 }
@@ -23,7 +25,7 @@ type contender struct {
 	ledgerAndLeaf uint64
 }
 
-func newLoserTree(heads []*Entry) *loserTree {
+func newLoserTree(heads []Entry) *loserTree {
 	tree := &loserTree{heads: heads, losers: make([]contender, len(heads))}
 	tree.winner = tree.buildSubtree(1)
 	return tree
@@ -39,7 +41,7 @@ func (t *loserTree) buildSubtree(node int) int {
 		return node - len(t.heads)
 	}
 	winner, loser := t.buildSubtree(2*node), t.buildSubtree(2*node+1)
-	if t.heads[loser].isLess(t.heads[winner]) {
+	if t.heads[loser].isLess(&t.heads[winner]) {
 		winner, loser = loser, winner
 	}
 	t.losers[node] = t.getContender(loser)
@@ -54,11 +56,23 @@ func (t *loserTree) updateWinner() {
 		_, borrow := bits.Sub64(loser.ledgerAndLeaf, winner.ledgerAndLeaf, 0)
 		_, borrow = bits.Sub64(loser.prefix, winner.prefix, borrow)
 		if keyKind(loser.prefix>>kindShift).hasSuffix() && loser.prefix == winner.prefix {
-			borrow = t.heads[uint32(loser.ledgerAndLeaf)].computeBorrow(t.heads[uint32(winner.ledgerAndLeaf)])
+			borrow = t.heads[uint32(loser.ledgerAndLeaf)].computeBorrow(&t.heads[uint32(winner.ledgerAndLeaf)])
 		}
 		prefixSwap, otherSwap := (winner.prefix^loser.prefix)&-borrow, (winner.ledgerAndLeaf^loser.ledgerAndLeaf)&-borrow
 		losers[node] = contender{loser.prefix ^ prefixSwap, loser.ledgerAndLeaf ^ otherSwap}
 		winner = contender{winner.prefix ^ prefixSwap, winner.ledgerAndLeaf ^ otherSwap}
 	}
 	t.winner = int(uint32(winner.ledgerAndLeaf))
+}
+
+// findNextLedger returns the least ledger of the other heads with the key of the winner, or the highest ledger.
+// The second least head has lost to the winner, so it is on the winner's path.
+func (t *loserTree) findNextLedger() chain.Sequence {
+	key, least := &t.heads[t.winner].Key, uint64(math.MaxUint32)
+	for node := uint(len(t.losers)+t.winner) / 2; node > 0; node /= 2 {
+		loser := &t.heads[uint32(t.losers[node].ledgerAndLeaf)]
+		difference := (loser.Key.Prefix ^ key.Prefix) | (loser.Key.Suffix[0] ^ key.Suffix[0]) | (loser.Key.Suffix[1] ^ key.Suffix[1])
+		least = min(least, uint64(loser.Ledger)|(difference|-difference)>>63<<32)
+	}
+	return chain.Sequence(least)
 }

@@ -27,6 +27,8 @@ const (
 	// of a lost file. The files of finalTier, which starts at half of it, are not merged.
 	maxMergeBytes = 8 << 30
 	finalTier     = 4
+	// cancellationGroupCount is the number of groups that a merge writes between two checks of its context.
+	cancellationGroupCount = 1 << 14
 )
 
 func (r *run) getTier() int {
@@ -219,49 +221,24 @@ func (m *merge) writeRun(ctx context.Context, output io.Writer) error {
 	for i, input := range m.inputs {
 		readers[i] = input.runReader
 	}
-	writer, entryCount := runWriter{output: output, salt: m.salt}, 0
-	failed, err := visitEntries(readers, &Entry{}, &endEntry, func(entry *Entry, source int) bool {
-		if owned := m.owned[source]; owned == nil || owned.contains(entry.Ledger) {
-			writer.addEntry(entry)
+	writer, merged := runWriter{output: output, salt: m.salt}, newMergedScan(readers, m.owned, &Entry{})
+	defer merged.release()
+	for groupCount := 0; writer.err == nil; groupCount++ {
+		if groupCount%cancellationGroupCount == 0 {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
 		}
-		entryCount++
-		return entryCount%65536 != 0 || (writer.err == nil && ctx.Err() == nil)
-	})
-	if err != nil {
-		m.damaged = m.inputs[failed]
-		return err
+		scan, count := merged.findGroup()
+		if scan == nil {
+			break
+		}
+		writer.addGroup(scan, count)
+		merged.skipGroup(scan, count)
 	}
-	if ctx.Err() != nil {
-		return ctx.Err()
+	if merged.err != nil {
+		m.damaged = m.inputs[merged.failedIndex]
+		return merged.err
 	}
 	return writer.finish(m.segments)
-}
-
-// visitEntries visits, in order, the entries of readers from start up to and without end, until visit returns false.
-// After an error it also returns the index of the reader that failed.
-func visitEntries(readers []*runReader, start, end *Entry, visit func(entry *Entry, source int) bool) (failed int, _ error) {
-	if len(readers) == 0 {
-		return 0, nil
-	}
-	cursors, heads := make([]*cursor, len(readers)), make([]*Entry, len(readers))
-	for i, reader := range readers {
-		cursors[i], heads[i] = newCursor(reader, true), &endEntry
-		defer cursors[i].release()
-		if cursors[i].seekAtOrAbove(start) {
-			heads[i] = cursors[i].getEntry()
-		} else if cursors[i].err != nil {
-			return i, cursors[i].err
-		}
-	}
-	for tree := newLoserTree(heads); heads[tree.winner].isLess(end) && visit(heads[tree.winner], tree.winner); tree.updateWinner() {
-		switch source := cursors[tree.winner]; {
-		case source.moveNext():
-			heads[tree.winner] = source.getEntry()
-		case source.err != nil:
-			return tree.winner, source.err
-		default:
-			heads[tree.winner] = &endEntry
-		}
-	}
-	return 0, nil
 }

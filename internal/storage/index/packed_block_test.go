@@ -32,7 +32,11 @@ func TestPackedBlockKeepsAnyEntries(t *testing.T) {
 		}
 		slices.SortFunc(expected, compareEntries)
 		expected = slices.CompactFunc(expected, func(a, b Entry) bool { return compareEntries(a, b) == 0 })
-		payload, _ := appendPackedBlock(nil, expected)
+		var writer runWriter
+		for i := range expected {
+			writer.addEntry(&expected[i])
+		}
+		payload, _ := writer.block.appendPacked(nil)
 		actual, err := parsePackedBlock(nil, payload, expected[0].Key)
 		if err != nil || !slices.Equal(actual, expected) || len(payload) > math.MaxUint16-checksumBytes {
 			r.Fatalf("expected %v, actual %v from %d bytes, error %v", expected, actual, len(payload), err)

@@ -137,7 +137,12 @@ func (x *Index) scrubRun(ctx context.Context, current *run, sink io.Writer) erro
 }
 
 func verifyRun(ctx context.Context, current *run, sink io.Writer) error {
-	scan := newCursor(current.runReader, true)
+	var scan *cursor
+	if current.rulesVersion >= firstPackedVersion {
+		scan = newColumnCursor(current.runReader)
+	} else {
+		scan = newCursor(current.runReader, true)
+	}
 	defer scan.release()
 	isValid := scan.seekFirst()
 	for windowOffset := int64(-1); isValid && ctx.Err() == nil; {

@@ -3,6 +3,8 @@ package index
 import (
 	"io"
 	"slices"
+
+	"ledgersync/internal/stellar/chain"
 )
 
 // runWriter encodes ascending entries as a run. It buffers one partition.
@@ -13,8 +15,8 @@ type runWriter struct {
 
 	buffer       []byte // the unwritten bytes, from bufferOffset on
 	bufferOffset int64
-	blockStart   int     // offset in buffer of the next block
-	entries      []Entry // of the open data block
+	blockStart   int          // offset in buffer of the next block
+	block        blockColumns // the open data block
 	fences       []byte
 	prefixes     []uint64 // distinct, of the open partition
 	filterLines  []filterWords
@@ -23,23 +25,57 @@ type runWriter struct {
 
 // addEntry adds an entry that is not less than the one before. Equal entries become one with the flags of all.
 func (w *runWriter) addEntry(entry *Entry) {
-	if count := len(w.entries); count > 0 {
-		last := &w.entries[count-1]
-		if last.Ledger == entry.Ledger && last.Key.isEqual(&entry.Key) {
-			last.Flags |= entry.Flags
-			return
-		}
-		if count == maxBlockEntries || (last.Key.Prefix^entry.Key.Prefix)>>kindShift != 0 {
-			w.finishBlock()
-			if len(w.fences) == blocksPerPartition*fenceBytes {
-				w.finishPartition()
-			}
-		}
+	if w.addToLast(&entry.Key, entry.Ledger, entry.Flags) {
+		return
 	}
-	if len(w.prefixes) == 0 || entry.Key.Prefix != w.prefixes[len(w.prefixes)-1] {
-		w.prefixes = append(w.prefixes, entry.Key.Prefix)
+	block := &w.block
+	if w.needsNewBlock(&entry.Key) {
+		w.startBlock()
 	}
-	w.entries = append(w.entries, *entry)
+	block.selectKey(&entry.Key)
+	block.ledgers[block.entryCount], block.flags[block.entryCount] = entry.Ledger, entry.Flags
+	block.entryCount++
+}
+
+// addGroup is addEntry for the next count entries of scan, which have one key.
+func (w *runWriter) addGroup(scan *blockScan, count int) {
+	source, start, end := scan.block, scan.entryIndex, scan.entryIndex+count
+	key := &source.keys[scan.keyIndex]
+	if w.addToLast(key, source.ledgers[start], source.flags[start]) {
+		start++
+	}
+	for ; start < end; start += count {
+		if w.needsNewBlock(key) {
+			w.startBlock()
+		}
+		count = min(end-start, maxBlockEntries-w.block.entryCount)
+		w.block.selectKey(key)
+		w.block.appendEntries(source, start, count)
+	}
+}
+
+// addToLast reports whether the last entry has key and ledger, and then gives it flags.
+func (w *runWriter) addToLast(key *Key, ledger chain.Sequence, flags Flags) bool {
+	block := &w.block
+	isEqual := block.entryCount > 0 && block.ledgers[block.entryCount-1] == ledger && block.keys[block.keyCount-1].isEqual(key)
+	if isEqual {
+		block.flags[block.entryCount-1] |= flags
+	}
+	return isEqual
+}
+
+func (w *runWriter) needsNewBlock(key *Key) bool {
+	return w.block.entryCount == maxBlockEntries || (w.block.keys[0].Prefix^key.Prefix)>>kindShift != 0
+}
+
+// startBlock finishes the open block unless it is empty.
+func (w *runWriter) startBlock() {
+	if w.block.entryCount == 0 {
+		return
+	}
+	if w.finishBlock(); len(w.fences) == blocksPerPartition*fenceBytes {
+		w.finishPartition()
+	}
 }
 
 // appendBlock appends the end of the open block's payload and its checksum.
@@ -52,11 +88,28 @@ func (w *runWriter) appendBlock(payload []byte) {
 func (w *runWriter) finishBlock() {
 	start := w.blockStart
 	var flags Flags
-	w.buffer, flags = appendPackedBlock(w.buffer, w.entries)
+	w.buffer, flags = w.block.appendPacked(w.buffer)
 	w.appendBlock(nil)
-	w.fences = byteOrder.AppendUint16(appendFixedEntry(w.fences, &w.entries[0]), uint16(len(w.buffer)-start))
+	first := w.block.getEntry(0, 0)
+	w.fences = byteOrder.AppendUint16(appendFixedEntry(w.fences, &first), uint16(len(w.buffer)-start))
 	w.fences = append(w.fences, byte(flags), 0)
-	w.entries = w.entries[:0]
+	w.addPrefixes(w.block.keys[:w.block.keyCount])
+	w.block.keyCount, w.block.entryCount = 0, 0
+}
+
+// addPrefixes appends those prefixes of keys that differ from the one before.
+func (w *runWriter) addPrefixes(keys []Key) {
+	count, previous := len(w.prefixes), ^keys[0].Prefix
+	if count > 0 {
+		previous = w.prefixes[count-1]
+	}
+	prefixes := slices.Grow(w.prefixes, len(keys))[:count+len(keys)]
+	for i := range keys {
+		change := keys[i].Prefix ^ previous
+		prefixes[count], previous = keys[i].Prefix, keys[i].Prefix
+		count += int((change | -change) >> 63)
+	}
+	w.prefixes = prefixes[:count]
 }
 
 func (w *runWriter) finishPartition() {
@@ -99,7 +152,7 @@ func (w *runWriter) flush() {
 // finish ends the run. segments are those whose entries it holds; the run
 // of a Builder lists none.
 func (w *runWriter) finish(segments []SegmentID) error {
-	if len(w.entries) > 0 {
+	if w.block.entryCount > 0 {
 		w.finishBlock()
 		w.finishPartition()
 	}
