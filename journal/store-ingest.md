@@ -137,3 +137,19 @@ The columns and the bit fields were not measured apart. The scrub's row shows th
 
 Failed: a tree loop without the test for suffixes, chosen by the kind of the new head. It was no faster, and it was wrong, since the winner's kind can change on the way up. `TestMergeWritesTheRunOfTheOwnedEntries` finds that.
 The guess for the whole was 25 ns. The tree and the unpredictable length of a group still take a third of the time.
+
+### Building a run
+
+The builder is a tenth of a worker's CPU time. It became slower than at c11488c6 because it now hashes each envelope to find its result. The replay engine has paired them already, so the writer passes on `Trace.ApplyIndexes`, as it does for the encoder.
+
+Milliseconds for the recorded public ledgers of `BenchmarkBuildRecordedRun`, as the best iteration of 1.5 s, since means varied by 30% on the loaded machine. The versions alternated.
+
+| Protocol | c11488c6 | With hashing | With the engine's pairs |
+|---|---|---|---|
+| 19 | 12.2, 12.7, 13.7 | 15.1, 15.1, 16.1 | 12.6, 12.7, 12.4 |
+| 22 | 1.78, 1.84, 1.85 | 2.13, 2.25, 2.18 | 1.78, 1.82, 1.80 |
+| 26 | 12.6, 16.5, 13.7 | 14.8, 15.1, 15.4 | 12.2, 12.4, 12.9 |
+
+Ledgers that come from a lake have no trace, so both the builder and the encoder still hash them. That is a projected 0.7% of the workers' time. To share one result, the scan of a batch would have to wait for its blocks; that was not built.
+
+Failed: reusing the decoder's memory in `BuildIndexRun`, with which a store rebuilds a run. It took 8.5, 9.1 and 7.2 µs a transaction, against 7.5, 8.3 and 8.2.

@@ -24,6 +24,7 @@ const recentSlotCount = 1024
 type ledgerKeys struct {
 	sequence       chain.Sequence
 	envelopes      [][]byte
+	applyIndexes   []int32                 // of envelopes, or nil
 	memo           string                  // of the envelope that is being visited
 	recentKeys     [recentSlotCount][]byte // of the present ledger
 	usedKeySlots   []uint16
@@ -59,6 +60,9 @@ type assetState struct {
 	ledger   chain.Sequence // the last for which eventKey was added
 }
 
+// SetApplyIndexes takes chain.Trace.ApplyIndexes of the next ledger, or nil. It saves hashing, and does not affect the run.
+func (b *Builder) SetApplyIndexes(applyIndexes []int32) { b.applyIndexes = applyIndexes }
+
 // AddLedger adds the keys of ledger.
 func (b *Builder) AddLedger(ledger *chain.Ledger) error { return b.AddAndVisitLedger(ledger, nil) }
 
@@ -86,6 +90,7 @@ func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledg
 		err = b.addEnvelopes(ledger.Meta != nil)
 	}
 	clear(b.envelopes)
+	b.applyIndexes = nil
 	for _, slot := range b.usedKeySlots {
 		b.recentKeys[slot] = nil
 	}
@@ -124,10 +129,10 @@ func (b *Builder) addEnvelopes(hasMeta bool) (err error) {
 	if hasMeta {
 		b.addAsset([]byte(ledgerview.NativeAsset)) // of the fees
 	}
-	for _, envelope := range b.envelopes {
+	for setIndex, envelope := range b.envelopes {
 		b.participants.current = outcomeUnknown
 		if hasMeta {
-			err = b.startEnvelope(envelope)
+			err = b.startEnvelope(setIndex)
 		}
 		if err = cmp.Or(err, ledgerview.VisitEnvelope(envelope, visitor)); err != nil {
 			return err
@@ -137,15 +142,21 @@ func (b *Builder) addEnvelopes(hasMeta bool) (err error) {
 }
 
 // startEnvelope finds the memo and the outcome of an envelope, and adds the keys of its footprint.
-func (b *Builder) startEnvelope(envelope []byte) (err error) {
+func (b *Builder) startEnvelope(setIndex int) (err error) {
+	envelope := b.envelopes[setIndex]
 	if b.memo, err = ledgerview.GetMemo(envelope); err != nil {
 		return err
 	}
-	hash, err := archive.ComputeTransactionHash(b.networkID, envelope)
-	if err != nil {
-		return err
+	if len(b.applyIndexes) == len(b.envelopes) {
+		b.participants.selectOutcomeAt(int(b.applyIndexes[setIndex]))
+	} else {
+		hash, err := archive.ComputeTransactionHash(b.networkID, envelope)
+		if err != nil {
+			return err
+		}
+		b.participants.selectOutcome(hash)
 	}
-	if b.participants.selectOutcome(hash); b.participants.current&outcomeSuccess == 0 {
+	if b.participants.current&outcomeSuccess == 0 {
 		return nil
 	}
 	return ledgerview.VisitWritableKeys(envelope, b.addWritableKey)

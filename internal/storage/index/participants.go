@@ -95,7 +95,7 @@ func (p *participantState) addResult(transaction *ledgerview.Transaction) {
 	}
 	p.outcomes = append(p.outcomes, current)
 	if first, isRepeated := p.indexes[transaction.Hash]; isRepeated { // A set can hold one transaction with different signatures.
-		p.outcomes[first] = outcomeUnknown
+		p.outcomes[first], p.outcomes[len(p.outcomes)-1] = outcomeUnknown, outcomeUnknown
 	} else {
 		p.indexes[transaction.Hash] = transaction.Index
 	}
@@ -112,6 +112,13 @@ func (p *participantState) addAssetEvent() {
 func (p *participantState) selectOutcome(hash chain.Hash) {
 	if index, isFound := p.indexes[hash]; isFound {
 		p.current = p.outcomes[index]
+	}
+}
+
+// selectOutcomeAt sets p.current, unless there is no result with applyIndex.
+func (p *participantState) selectOutcomeAt(applyIndex int) {
+	if uint(applyIndex) < uint(len(p.outcomes)) {
+		p.current = p.outcomes[applyIndex]
 	}
 }
 

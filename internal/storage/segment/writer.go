@@ -238,6 +238,9 @@ func (w *Writer) addLedger(ledger *chain.Ledger, trace chain.Trace) (derivation,
 // scanBatch adds batch to the spans and the index. derivations has one element for each ledger.
 func (w *Writer) scanBatch(batch chain.Batch, derivations []derivation) (err error) {
 	for i := range batch.Ledgers {
+		if w.indexer != nil {
+			w.indexer.SetApplyIndexes(batch.GetTrace(i).ApplyIndexes)
+		}
 		if derivations[i] == derivationExact {
 			err = w.spans.addExactLedger(&batch.Ledgers[i], w.indexer)
 		} else {
