@@ -109,7 +109,7 @@ func (s *Store) receive(received *newFile, source io.Reader, observer io.Writer)
 		objectCount, err = s.Objects.RequireObjects(reader)
 	}
 	if err == nil && !index.IsCurrentRun(received.run) {
-		received.run, err = reader.BuildIndexRun()
+		received.run, err = s.buildReceivedRun(reader)
 	}
 	if errors.Is(err, storeclient.ErrMissingObject) || errors.Is(err, segment.ErrCorrupt) {
 		return err
@@ -125,6 +125,15 @@ func (s *Store) receive(received *newFile, source io.Reader, observer io.Writer)
 	received.added.isCurrentFormat.Store(hasCurrentFormat(reader))
 	s.markObjectsComplete(received.added, objectCount)
 	return nil
+}
+
+// buildReceivedRun returns the index run of a segment that has arrived without one, as every copy does.
+func (s *Store) buildReceivedRun(source *segment.Reader) ([]byte, error) {
+	if s.table.segmentSize.IsFull(source.Info().Receipt.Range) { // A short one is on the path from the tip to the watermark.
+		_ = s.decodeSlots.Acquire(context.Background(), 1) // fails only if the context ends
+		defer s.decodeSlots.Release(1)
+	}
+	return source.BuildIndexRun()
 }
 
 // proveShortUpload is on the path from the tip to the watermark, so it waits for no other check, store or object.
@@ -152,6 +161,10 @@ func (s *Store) proveUpload(ctx context.Context, file *newFile) error {
 		return err
 	}
 	defer s.checker.slots.Release(1)
+	if err := s.decodeSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.decodeSlots.Release(1)
 	opened, err := s.files.openFile(file.path, file.added)
 	if err != nil {
 		return err

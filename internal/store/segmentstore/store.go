@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
@@ -93,6 +95,9 @@ type Store struct {
 	// lastFullAddition is when the latest full segment was published, or nil.
 	lastFullAddition atomic.Pointer[time.Time]
 
+	// decodeSlots has one for each core, for decoding all ledgers of a segment that arrives. With a goroutine for each
+	// transfer, they would occupy every thread, and each step of a query or of the consensus would queue behind them.
+	decodeSlots *semaphore.Weighted
 	// rangeMutexes serializes the additions and removals within an aligned range.
 	rangeMutexes [1024]wait.Mutex
 	// opened is closed once index is set. Until then, buildRun could not remove a damaged segment from it.
@@ -123,6 +128,7 @@ func Open(options Options) (*Store, error) {
 		handles:  newHandleCache(cmp.Or(options.MaxOpenFiles, min(defaultMaxOpenFiles, max(machine.GetDescriptorLimit()/4, 1)))),
 		suspects: newSuspectSet(), opened: make(chan struct{}), orphanTimeout: orphanTimeout,
 	}
+	s.decodeSlots = semaphore.NewWeighted(int64(machine.GetCoreCount()))
 	s.hasUncheckedFormat.Store(true)
 	s.Foreign = &ForeignDirectory{files: s.files, problems: s.problems}
 	s.Disk = localdisk.New(localdisk.Options{
