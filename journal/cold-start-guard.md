@@ -73,6 +73,24 @@ A tester showed a second known issue: a member runs on another directory, and la
 If all members return to their originals, no byte and no metadata differs from a restart. If the coordinators are empty, none differs from `coordinators_alone_commit_record.py`, which requires an answer without a worker.
 Only the tip rule at every cold start would prevent it. So a replaced directory must be emptied.
 
+**No rule has both properties.** Take two runs of one configuration, in which the only store stops at watermark W, and is down for the same time. In run A nothing else happens.
+In run B a successor on another machine advances to V > W, and is lost. Both then lose their coordinators' disks, and start the original store and empty coordinators, without a worker.
+Every process reads the same files, metadata, clocks and endpoints in both, so it answers alike. It has no ledger above W. Run A must answer, and in run B any answer is below V.
+So either A waits for a worker and the tip, or B's successor must never pass W, and then no lost disk can be replaced.
+
+| Attempt | Result |
+|---|---|
+| The tip rule at every cold start of a following node: `provesNewestState` ends in `return false` | Built. The script passes, also with `--move`. Of the 48 fixed `consensus/` scripts with a network, four then get no status: `coordinators_alone_commit_record`, `drained_stores_return`, `every_command_survives_catalog_loss` and `outdated_members_file`. After `network=none`, each cold start needs a command. An unfinished sync keeps the bug |
+| The tip rule only if the coordinators are empty | Not built. That is run A, and `--move` remains |
+| A file outside the directory that names the machine's latest one | Not built. It would pass the script, whose successor is on the same machine, and leave the bug for every other machine |
+| The tip rule if a worker connects in time | Not built. It would pass the script too, but a timeout would decide a watermark |
+| A lease: an original counts for T after its last write, and a successor waits for T | Not built. It needs bounded clock rates, stops the watermark for T at each replacement, and fails run A after T |
+
+`follower_restart_with_one_of_two_stores` also failed in that run, on overloaded cores, with a cold start that waited for the dead store. The change does not touch that wait, and three repetitions passed.
+
+The first is the only one without a wrong answer for a following node. It was not kept, because it turns the plain loss of the coordinators' disks into an outage, to protect against a directory that an operator has both left and returned to.
+Under systemd and in containers it applies already, since each start there has a new mount.
+
 ### Mount namespaces
 
 A systemd unit or a container gets a new mount ID at each start, so a following node withholds its watermark after those restarts too. That costs seconds, unless an endpoint is down.
