@@ -43,7 +43,7 @@ var (
 )
 
 // explainMiss adds an errDelayed to cause if a store has sequence in a segment that it may be about to mark as stitched, or to index.
-func (r *Reader) explainMiss(local *localStore, sequence chain.Sequence, cause error) error {
+func (r *Reader) explainMiss(local *localStore, request any, sequence chain.Sequence, cause error) error {
 	snapshot := local.segments.AcquireIndex()
 	defer snapshot.Release()
 	own, _ := local.getCoverage(snapshot) // nil after an error
@@ -53,13 +53,24 @@ func (r *Reader) explainMiss(local *localStore, sequence chain.Sequence, cause e
 			delay = current.coverage.Load().explainDelay(sequence)
 		}
 	}
-	if errors.Is(delay, errUnmarked) && sequence > r.GetReportedLedger() { // A read for a worker. No mark is due for it.
+	if errors.Is(delay, errUnmarked) && readsUnstitched(request) { // A mark would change nothing.
 		return cause
 	}
 	if delay != nil {
 		return fmt.Errorf("%w; %w", cause, delay)
 	}
 	return cause
+}
+
+// readsUnstitched reports whether request has segmentstore.ScopeAll.
+func readsUnstitched(request any) bool {
+	switch request := request.(type) {
+	case *readFileRequest:
+		return request.Scope == segmentstore.ScopeAll
+	case *findBucketRequest:
+		return request.Scope == segmentstore.ScopeAll
+	}
+	return false
 }
 
 // runAttempts calls attempt until it returns nil. attempt must return by its deadline.
@@ -122,9 +133,9 @@ func (o operation[Request, Reply]) route(ctx context.Context, r *Reader, sequenc
 			cause = selectCause(cause, ctx.Err())
 		}
 		if errors.Is(cause, segmentstore.ErrNotHeld) {
-			return r.explainMiss(local, sequence, fmt.Errorf("no store has a copy of ledger %d", sequence))
+			return r.explainMiss(local, request, sequence, fmt.Errorf("no store has a copy of ledger %d", sequence))
 		}
-		return r.explainMiss(local, sequence, fmt.Errorf("no reachable store has a copy of ledger %d: %w", sequence, cause))
+		return r.explainMiss(local, request, sequence, fmt.Errorf("no reachable store has a copy of ledger %d: %w", sequence, cause))
 	})
 	return reply, err
 }
@@ -227,7 +238,7 @@ func (s *searchAttempt[Request, Reply]) run(ctx context.Context, r *Reader, loca
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case s.cause != nil:
-		return r.explainMiss(local, s.gap, fmt.Errorf("no reachable store has indexed ledger %d: %w", s.gap, s.cause))
+		return r.explainMiss(local, s.request, s.gap, fmt.Errorf("no reachable store has indexed ledger %d: %w", s.gap, s.cause))
 	}
-	return r.explainMiss(local, s.gap, fmt.Errorf("no store has indexed ledger %d; an index may be rebuilding", s.gap))
+	return r.explainMiss(local, s.request, s.gap, fmt.Errorf("no store has indexed ledger %d; an index may be rebuilding", s.gap))
 }
