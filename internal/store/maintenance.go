@@ -53,7 +53,7 @@ func (s *server) startMaintenance() {
 		s.metrics.scrubPasses.Inc()
 	})
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
-		segments.ProveSegments(s.ctx, s.options.ScrubBytesPerSecond)
+		segments.ProveSegments(s.ctx, s.options.ScrubBytesPerSecond, func(ledgers chain.Range) { s.reader.CheckSegments(s.ctx, ledgers) })
 	})
 }
 

@@ -16,11 +16,16 @@ A store verified only the page checksums of new ledgers, at the upload and in th
 
 It is partial. A store proves a short segment before it accepts it, and each stitched segment in the scrub once no sync runs. [A proof of every upload](../store-ingest.md#proving-uploads) adds over half to the time of a sync.
 
-Still open: a forged full segment is served until the scrub reaches it, which `limits/k47_forged_new_history_is_stitched.py` shows. The scrub does not rebuild the index run, and no hash of the network covers all of the meta.
+The first version passed its unit tests and still answered wrongly on the real programs, as `verify` had: the stores' caches kept the forged ledger after its repair. A store now reports the removal of a segment
+with valid checksums and false hashes, and the leader changes the content generation, which drops the caches and shards. A bad checksum does not do that, since no read has returned that page.
+
+By reading, two equal false replicas would also have restored each other for good, since a copy between stores is not proven at once. So the store that finds one has every store check that range, before it removes its own.
+
+Still open: the report is lost if the store has no leader then, or the leader fails before its commit. Caches may then keep the false ledger until a restart. And a forged full segment is served until the scrub reaches it, which `limits/k47_forged_new_history_is_stitched.py` shows. The scrub does not rebuild the index run, and no hash of the network covers all of the meta.
 
 ## Test
 
-`TestShortUploadMustHaveItsStatedHashes`, `TestForgedSegmentIsQuarantinedAfterTheSync`, `TestSegmentWithAForgedObjectIsQuarantinedAfterTheSync` and `TestProofOfASegmentOutlastsARestart`.
+`limits/forged_new_history_outlasts_scrub.py`, `TestGenerationChangesAfterAStoreRemovesAFalseSegment`, `TestSegmentWithABadChecksumIsNotFalse`, `TestShortUploadMustHaveItsStatedHashes`, `TestForgedSegmentIsQuarantinedAfterTheSync`, `TestSegmentWithAForgedObjectIsQuarantinedAfterTheSync` and `TestProofOfASegmentOutlastsARestart`.
 
 ## Cost
 

@@ -29,7 +29,9 @@ func (r *Revocations) addCopy(store *inventory.Store, ledgers chain.Range) {
 	r.hasNew = true
 }
 
-func (r *Revocations) removeCopy(store *inventory.Store, ledgers chain.Range) {
+// removeCopy follows a store's removal of a segment. wasFalse is that of protocol.SegmentChange.
+func (r *Revocations) removeCopy(store *inventory.Store, ledgers chain.Range, wasFalse bool) {
+	r.hasNew = r.hasNew || wasFalse
 	delete(r.pending, revokedCopy{store, ledgers})
 }
 

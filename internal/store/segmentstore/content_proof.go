@@ -23,7 +23,8 @@ const proofDelay = 30 * time.Second
 
 // ProveSegments recomputes the hashes of the stitched segments that this store has not proven, and quarantines the false ones.
 // It uses half of one core and bytesPerSecond at most, and returns as soon as a sync runs.
-func (s *Store) ProveSegments(ctx context.Context, bytesPerSecond int64) {
+// checkReplicas must make every store run CheckSegments for the range of a false segment.
+func (s *Store) ProveSegments(ctx context.Context, bytesPerSecond int64, checkReplicas func(chain.Range)) {
 	entries := slices.DeleteFunc(s.table.listByMark(true), func(held *entry) bool { return !s.needsContentProof(held) })
 	sortEntries(entries)
 	// A segment whose proof ends the process must not keep the others from theirs.
@@ -33,7 +34,7 @@ func (s *Store) ProveSegments(ctx context.Context, bytesPerSecond int64) {
 			return
 		}
 		start := time.Now()
-		s.proveMember(ctx, held)
+		s.proveMember(ctx, held, checkReplicas)
 		elapsed := time.Since(start)
 		readTime := time.Duration(float64(s.measureEntry(held)+fileCostBytes) / float64(bytesPerSecond) * float64(time.Second))
 		if !wait.Sleep(ctx, max(elapsed, readTime-elapsed)) {
@@ -52,26 +53,41 @@ func (s *Store) isReceivingSync() bool {
 }
 
 // proveMember reads no other segment, so that a false one cannot cause the quarantine of held.
-func (s *Store) proveMember(ctx context.Context, held *entry) {
+func (s *Store) proveMember(ctx context.Context, held *entry, checkReplicas func(chain.Range)) {
 	if !s.needsContentProof(held) {
 		return
 	}
-	err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
-		if err := opened.reader.CheckContent(ctx); err != nil {
+	err := s.checkMember(ctx, held, func(source *segment.Reader) error {
+		if err := source.CheckContent(ctx); err != nil {
 			return err
 		}
-		return s.Objects.ReadObjects(opened.reader, func(id segment.ObjectID, object io.Reader) error {
+		return s.Objects.ReadObjects(source, func(id segment.ObjectID, object io.Reader) error {
 			return segment.CheckObject(id, io.TeeReader(object, newUnlimitedSink(ctx)))
 		})
-	}))
-	switch {
-	case err == nil:
-		s.markProven(held)
-	case ctx.Err() != nil:
+	})
+	if held.isFalse.Load() { // If the replicas left one by one, each would be restored from another with the same content.
+		checkReplicas(held.id.Range)
+	}
+	switch err = s.handleReadError(held, err); {
+	case err == nil, ctx.Err() != nil:
 	case errors.Is(err, ErrNotHeld), s.files.isUnreadable(held, err): // handleReadError has reported it.
 	default:
 		s.problems.report(&held.id.Range, fmt.Errorf("prove segment: %w", err))
 	}
+}
+
+// checkMember returns the result of check, which recomputes the hashes of held, and records it in held.
+func (s *Store) checkMember(ctx context.Context, held *entry, check func(*segment.Reader) error) error {
+	return s.readUncached(held, func(opened *handle) error {
+		err := check(opened.reader)
+		switch {
+		case err == nil:
+			s.markProven(held)
+		case errors.Is(err, segment.ErrCorrupt):
+			held.isFalse.Store(s.copyPages(opened.reader, newUnlimitedSink(ctx)) == nil)
+		}
+		return err
+	})
 }
 
 func (s *Store) markProven(held *entry) {

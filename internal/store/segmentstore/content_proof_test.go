@@ -13,11 +13,20 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
-const proofBytesPerSecond = 1 << 30
+// proveSegments returns the ranges whose replicas it was asked to check while the store still held them.
+func proveSegments(t *testing.T, s *Store) (checked []chain.Range) {
+	s.ProveSegments(t.Context(), 1<<30, func(ledgers chain.Range) {
+		require.True(t, s.Holds(ledgers))
+		checked = append(checked, ledgers)
+	})
+	return checked
+}
 
 func uploadNewLedgers(t *testing.T, s *Store, file []byte) error {
 	return s.PutUntrusted(t.Context(), bytes.NewReader(file), 0, func(chain.Sequence) bool { return false })
@@ -45,12 +54,31 @@ func TestForgedSegmentIsQuarantinedAfterTheSync(t *testing.T) {
 		s := openTestStore(t, memfs.New(), testChainIdentity)
 		defer s.Close()
 		stitchUpload(t, s, forged, source.GetRange())
-		s.ProveSegments(t.Context(), proofBytesPerSecond)
+		proveSegments(t, s)
 		require.True(t, s.Holds(source.GetRange()), "no proof runs during a sync")
 		time.Sleep(proofDelay)
-		s.ProveSegments(t.Context(), proofBytesPerSecond)
-		require.False(t, s.Holds(source.GetRange()))
+		subscription := s.Subscribe(func() {})
+		require.Equal(t, []chain.Range{source.GetRange()}, proveSegments(t, s))
+		require.Equal(t, []protocol.SegmentChange{{Removed: source.GetRange(), WasFalse: true}}, subscription.TakeChanges())
 		require.True(t, s.suspects.isQuarantined(1))
+	})
+}
+
+// No read has returned the damaged page, so no cache must be dropped.
+func TestSegmentWithABadChecksumIsNotFalse(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63})
+	file := source.WriteSegment(t, source.GetRange())
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := memfs.New()
+		s := openTestStore(t, fileSystem, testChainIdentity)
+		defer s.Close()
+		stitchUpload(t, s, file, source.GetRange())
+		file[100] ^= 1
+		require.NoError(t, vfs.WriteFile(fileSystem, s.files.getPath(s.table.findExact(source.GetRange())), file))
+		time.Sleep(proofDelay)
+		subscription := s.Subscribe(func() {})
+		require.Empty(t, proveSegments(t, s))
+		require.Equal(t, []protocol.SegmentChange{{Removed: source.GetRange()}}, subscription.TakeChanges())
 	})
 }
 
@@ -69,7 +97,7 @@ func TestSegmentWithAForgedObjectIsQuarantinedAfterTheSync(t *testing.T) {
 		}
 		stitchUpload(t, s, file, source.GetRange())
 		time.Sleep(proofDelay)
-		s.ProveSegments(t.Context(), proofBytesPerSecond)
+		proveSegments(t, s)
 		require.False(t, s.Holds(source.GetRange()))
 	})
 }
@@ -82,7 +110,7 @@ func TestProofOfASegmentOutlastsARestart(t *testing.T) {
 		s := openTestStore(t, fileSystem, testChainIdentity)
 		stitchUpload(t, s, source.WriteSegment(t, first), first)
 		time.Sleep(proofDelay)
-		s.ProveSegments(t.Context(), proofBytesPerSecond)
+		proveSegments(t, s)
 		stitchUpload(t, s, source.WriteSegment(t, second), second)
 		require.NoError(t, s.FlushMarks())
 		require.NoError(t, s.Close())

@@ -25,7 +25,9 @@ type entry struct {
 	isStitched atomic.Bool
 	// isProven is set once this store has recomputed the hashes of the file and of its objects.
 	isProven atomic.Bool
-	objects  objectState
+	// isFalse is set if those hashes differ although the checksums hold, so that reads have returned false content.
+	isFalse atomic.Bool
+	objects objectState
 	// checksumMutex lets concurrent reads share one proof of the page checksums.
 	checksumMutex wait.Mutex
 }

@@ -97,14 +97,19 @@ func (s *Store) WriteSegment(ledgers chain.Range, output io.Writer, start func(s
 func (s *Store) validate(held *entry, sink io.Writer) (receipt *chain.Receipt, err error) {
 	err = s.readUncached(held, func(opened *handle) error {
 		receipt = &opened.reader.Info().Receipt
-		if err := opened.reader.CopyFile(sink); err != nil {
-			return err
-		}
-		return s.Objects.ReadObjects(opened.reader, func(id segment.ObjectID, object io.Reader) error {
-			return segment.CopyObjectPages(sink, object, id, 0)
-		})
+		return s.copyPages(opened.reader, sink)
 	})
 	return receipt, s.handleReadError(held, err)
+}
+
+// copyPages copies the file of source and its objects to sink while it verifies every checksum.
+func (s *Store) copyPages(source *segment.Reader, sink io.Writer) error {
+	if err := source.CopyFile(sink); err != nil {
+		return err
+	}
+	return s.Objects.ReadObjects(source, func(id segment.ObjectID, object io.Reader) error {
+		return segment.CopyObjectPages(sink, object, id, 0)
+	})
 }
 
 func (s *Store) acquireHandle(held *entry) (*handle, error) {

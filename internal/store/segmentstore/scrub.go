@@ -154,13 +154,12 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 			}
 			defer s.checker.slots.Release(1)
 			var receipt *chain.Receipt
-			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
-				receipt = &opened.reader.Info().Receipt
-				return s.checker.checkContent(ctx, opened.reader)
+			err := s.handleReadError(held, s.checkMember(ctx, held, func(source *segment.Reader) error {
+				receipt = &source.Info().Receipt
+				return s.checker.checkContent(ctx, source)
 			}))
 			switch damage, isDamaged := errors.AsType[*damageError](err); {
 			case err == nil:
-				s.markProven(held)
 				checks[i] = Check{Range: held.id.Range, Receipt: receipt, IsStitched: held.isStitched.Load()}
 			case isDamaged:
 				checks[i] = Check{Range: held.id.Range, Damage: damage.message}

@@ -123,6 +123,8 @@ type SegmentChange struct {
 	IsMarked bool `json:",omitempty"`
 	// HasUnknownOrigin is true if its file has appeared in the store's directory without an upload or a copy.
 	HasUnknownOrigin bool `json:",omitempty"`
+	// WasFalse is true if the removed segment was stitched, and had valid checksums but not the hashes that it stated.
+	WasFalse bool `json:",omitempty"`
 }
 
 // CopyResult is the end of a CopyRequest.
