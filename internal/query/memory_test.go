@@ -45,8 +45,8 @@ func (b *growingLedgersBackend) ReadExcerpt(ctx context.Context, sequence chain.
 	return b.Backend.ReadExcerpt(ctx, sequence, selection)
 }
 
+// The test is not parallel: its requests run in turn, so the last one waits for the sum of their scheduling delays.
 func TestHistoryRequestsStayWithinTheBudgetWhenLedgersExceedTheirEstimate(t *testing.T) {
-	t.Parallel()
 	backend := &growingLedgersBackend{clientCount: 32, isGrown: make(chan struct{})}
 	// The budget is below the cost of one request for large ledgers, which reads 16 at once.
 	options := query.Options{MemoryBytes: 64 << 20, RequestTimeout: testutil.WaitTimeout}
