@@ -153,3 +153,15 @@ Milliseconds for the recorded public ledgers of `BenchmarkBuildRecordedRun`, as 
 Ledgers that come from a lake have no trace, so both the builder and the encoder still hash them. That is a projected 0.7% of the workers' time. To share one result, the scan of a batch would have to wait for its blocks; that was not built.
 
 Failed: reusing the decoder's memory in `BuildIndexRun`, with which a store rebuilds a run. It took 8.5, 9.1 and 7.2 µs a transaction, against 7.5, 8.3 and 8.2.
+
+### Both changes in a sync
+
+The run above under `perf`, alternated. The later build also has the other changes of that hour, so only the last two columns belong to these two.
+
+| Build | Seconds to synced | Core-seconds of the stores | Of those, merges | The builder's share of the workers |
+|---|---|---|---|---|
+| Before | 43.3, 36.5, 37.4 | 25.6, 22.1, 20.7 | 2.67, 2.54, 2.53 | 10.1, 10.4, 10.4% |
+| After | 41.1, 37.9, 38.2 | 23.9, 20.8, 23.9 | 1.76, 1.78, 1.66 | 9.7, 9.7, 9.6% |
+
+That is 4% of the stores' time and 0.6% of the workers', and the time to synced does not show it. The scrub of segments also runs during a sync, for about 1.4% of a core on each store, and reads them into the page cache.
+It was left on, since a sync of the public network lasts hours.
