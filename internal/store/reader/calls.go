@@ -137,7 +137,10 @@ func (o operation[Request, Reply]) servePeer(ctx context.Context, r *Reader, env
 	}
 	defer r.options.TakeCredit()()
 	startTime := time.Now()
-	endRead, err := r.reservePeerMemory(ctx, local, request)
+	endRead := func() {}
+	if file, isFile := any(request).(*readFileRequest); !isFile || local.mayHold(file.Checkpoint) { // A miss waits for no memory.
+		endRead, err = r.reservePeerMemory(ctx, local, request)
+	}
 	r.logSlowStep("peer_memory", o.name, "", startTime, err)
 	if err != nil {
 		return nil, err

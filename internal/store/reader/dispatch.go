@@ -115,6 +115,9 @@ func selectCause(previous, next error) error {
 
 // route executes the operation on one store that holds the ledger sequence.
 func (o operation[Request, Reply]) route(ctx context.Context, r *Reader, sequence chain.Sequence, request *Request) (reply *Reply, err error) {
+	// A bucket may wait seconds for a core of its holder. Calls to all other stores would multiply the load that delays it,
+	// so only a later attempt makes them.
+	asksOnlyHolders := isBulk(request)
 	err = r.runAttempts(ctx, o.name, func(local *localStore, deadline time.Time) error {
 		attempt := &routeAttempt[Request, Reply]{
 			operation: o, local: execution{ctx: ctx, reader: r, localStore: local}, request: request, sequence: sequence,
@@ -123,7 +126,12 @@ func (o operation[Request, Reply]) route(ctx context.Context, r *Reader, sequenc
 			peers := *r.peers.Load()
 			calls := o.prepareCalls(r, local, deadline, len(peers), request)
 			defer calls.finish()
-			calls.runStages(ctx, planStages(peers, sequence), attempt, awaitUnlessSilent)
+			if stages, others := planStages(peers, sequence); asksOnlyHolders && len(stages) > 0 {
+				calls.runStages(ctx, stages, attempt, awaitIfPresent)
+			} else {
+				calls.runStages(ctx, append(stages, others), attempt, awaitUnlessSilent)
+			}
+			asksOnlyHolders = false
 		}
 		if reply = attempt.reply; attempt.isComplete() {
 			return nil

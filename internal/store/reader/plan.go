@@ -56,15 +56,14 @@ func (r *Reader) planSearch(local *localStore, peers []*peer, own *storeCoverage
 	if hasGap {
 		planned, spare = append(planned, spare...), nil
 	}
-	return slices.DeleteFunc([][]*peer{planned, spare, others}, func(stage []*peer) bool { return len(stage) == 0 })
+	return [][]*peer{planned, spare, others}
 }
 
 // planStages returns each connected peer that is known to hold sequence as a stage of its own, with those that have failed
-// last, and then all the others as one. Unless one is much faster, the order of the healthy ones
+// last, and all the other peers. Unless one is much faster, the order of the healthy ones
 // depends on sequence, so that replicas share the load and each caches different ledgers.
-func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
-	var stages, failedStages [][]*peer
-	var others []*peer
+func planStages(peers []*peer, sequence chain.Sequence) (stages [][]*peer, others []*peer) {
+	var failedStages [][]*peer
 	for _, current := range peers {
 		switch {
 		case !current.isConnected.Load(), !current.isKnownToHold(sequence):
@@ -85,10 +84,7 @@ func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
 		}
 		stages[0], stages[first] = stages[first], stages[0]
 	}
-	if stages = append(stages, failedStages...); len(others) > 0 {
-		stages = append(stages, others)
-	}
-	return stages
+	return append(stages, failedStages...), others
 }
 
 // selectCover returns connected peers, none of which is redundant, that with own cover what all connected peers do. own may be nil.

@@ -34,7 +34,7 @@ func awaitIfHealthy(target *peer, waitDuration time.Duration) bool {
 	return target.isHealthy() && awaitUnlessSilent(target, waitDuration)
 }
 
-// awaitIfPresent is for a poll, whose miss proves nothing. A disconnected store may run, so it gets minHedgeDelay.
+// awaitIfPresent is for a poll or a first attempt, whose miss proves nothing. A disconnected store may run, so it gets minHedgeDelay.
 func awaitIfPresent(target *peer, waitDuration time.Duration) bool {
 	return (target.isConnected.Load() || waitDuration < minHedgeDelay) && !target.pipeline.IsSilent()
 }
@@ -42,6 +42,7 @@ func awaitIfPresent(target *peer, waitDuration time.Duration) bool {
 // runStages calls the peers of stages until read is complete, or no awaited call remains. Each stage
 // starts once the previous one has replied, or one of its peers has failed or taken the hedge delay.
 func (c *peerCalls[Reply]) runStages(ctx context.Context, stages [][]*peer, read stagedRead[Reply], isAwaited awaitFunc) {
+	stages = slices.DeleteFunc(stages, func(stage []*peer) bool { return len(stage) == 0 })
 	for i := 0; i < len(stages) && c.canContinue(ctx, read); i++ {
 		if c.start(stages[i]); i < len(stages)-1 {
 			c.waitForStage(ctx, stages[i], read)
