@@ -3,10 +3,13 @@ package worker
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net/http"
 	"path"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,40 +71,79 @@ func serveLevels(loadedLevels map[byte]chan struct{}) http.HandlerFunc {
 	}
 }
 
+// openStagedParts returns the parts of a state on a store for each of handlers.
+func openStagedParts(t *bubble.T, handlers ...http.Handler) bucketlist.StateParts {
+	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
+	require.NoError(t, err)
+	options := Options{Name: "worker-0", Directory: t.TempDir(), Coordinators: []string{"unused:1"}}
+	options.Credentials = credentials.WithDialer(t.Dial)
+	w, err := newWorker(options, newMemoryPlan(MinMemoryBytes, 1), vfs.OS{})
+	require.NoError(t, err)
+	t.Cleanup(w.leaseGroup.Wait)
+	for index, handler := range handlers {
+		listener := t.Listen()
+		go func() { _ = transport.Serve(t.Context(), listener, credentials, handler) }()
+		member := protocol.Member{Name: fmt.Sprint(index), Address: listener.Addr().String()}
+		w.stores = append(w.stores, protocol.StoreInfo{Member: member, Connected: true, Writable: true})
+	}
+	r := &replayer{}
+	r.lease.Store(&lease{worker: w, node: &node{identity: protocol.Identity{SegmentSize: testSegmentSize}}, ctx: t.Context()})
+	deep := &deepSource{replayer: r, firstLevel: bucketlist.MinDeepLevel}
+	deep.resolver = deeplevels.NewResolver(namedStates{}, deep.firstLevel)
+	// Each level from 4 to 7 has just spilled, so the parts are two snaps of each. The first snaps of a chain have two inputs.
+	parts, err := deep.OpenParts(65_599)
+	require.NoError(t, err)
+	return parts
+}
+
+func requireLevels(t *bubble.T, parts bucketlist.StateParts, expected ...[]byte) {
+	t.Helper()
+	answers, err := parts.Query(make([]byte, 8), false)
+	require.NoError(t, err)
+	requireEqual(t, "levels that answered", slices.Concat(expected...), slices.Concat(answers...))
+}
+
+func TestInputsAnswerWhileTheSnapOfASilentStoreMoves(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		// The first store that is asked for a snap of level 7 loads it at once, and the other only after reloaded is closed.
+		var holders sync.Map
+		var isSilent atomic.Bool
+		reloaded := make(chan struct{})
+		newHandler := func(name string) http.HandlerFunc {
+			return func(response http.ResponseWriter, request *http.Request) {
+				hash, _ := chain.ParseHash(path.Base(request.URL.Path))
+				switch holder, _ := holders.LoadOrStore(hash, name); {
+				case holder != name:
+					serveLevels(map[byte]chan struct{}{7: reloaded})(response, request)
+				case hash[0] == 7 && isSilent.Load():
+					_, _ = io.Copy(io.Discard, request.Body)
+					<-request.Context().Done()
+				default:
+					serveLevels(nil)(response, request)
+				}
+			}
+		}
+		parts, small := openStagedParts(t, newHandler("a"), newHandler("b")), []byte{4, 4, 5, 5, 6, 6}
+		requireLevels(t, parts, small, []byte{7, 7})
+		isSilent.Store(true)
+		requireLevels(t, parts, small, slices.Repeat([]byte{6}, 4+2))
+		close(reloaded)
+		time.Sleep(time.Second)
+		requireLevels(t, parts, small, []byte{7, 7})
+	})
+}
+
 func TestInputsAnswerUntilTheirSnapIsLoaded(t *testing.T) {
 	bubble.Run(t, func(t *bubble.T) {
-		credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-		require.NoError(t, err)
-		options := Options{Name: "worker-0", Directory: t.TempDir(), Coordinators: []string{"unused:1"}}
-		options.Credentials = credentials.WithDialer(t.Dial)
-		w, err := newWorker(options, newMemoryPlan(MinMemoryBytes, 1), vfs.OS{})
-		require.NoError(t, err)
-		t.Cleanup(w.leaseGroup.Wait)
-		loadedLevels, listener := map[byte]chan struct{}{6: make(chan struct{}), 7: make(chan struct{})}, t.Listen()
-		go func() { _ = transport.Serve(t.Context(), listener, credentials, serveLevels(loadedLevels)) }()
-		member := protocol.Member{Name: "a", Address: listener.Addr().String()}
-		w.stores = []protocol.StoreInfo{{Member: member, Connected: true, Writable: true}}
-		r := &replayer{}
-		r.lease.Store(&lease{worker: w, node: &node{identity: protocol.Identity{SegmentSize: testSegmentSize}}, ctx: t.Context()})
-		deep := &deepSource{replayer: r, firstLevel: bucketlist.MinDeepLevel}
-		deep.resolver = deeplevels.NewResolver(namedStates{}, deep.firstLevel)
-
-		// Each level from 4 to 7 has just spilled, so the parts are two snaps of each. The first snaps of a chain have two inputs.
-		parts, err := deep.OpenParts(65_599)
-		require.NoError(t, err)
-		requireLevels := func(expected ...[]byte) {
-			t.Helper()
-			answers, err := parts.Query(make([]byte, 8), false)
-			require.NoError(t, err)
-			requireEqual(t, "levels that answered", slices.Concat(expected...), slices.Concat(answers...))
-		}
+		loadedLevels := map[byte]chan struct{}{6: make(chan struct{}), 7: make(chan struct{})}
+		parts := openStagedParts(t, serveLevels(loadedLevels))
 		small := []byte{4, 4, 5, 5}
-		requireLevels(small, slices.Repeat([]byte{5}, 2*4+16+6))
+		requireLevels(t, parts, small, slices.Repeat([]byte{5}, 2*4+16+6))
 		close(loadedLevels[6])
 		time.Sleep(time.Second)
-		requireLevels(small, slices.Repeat([]byte{6}, 2+4+2))
+		requireLevels(t, parts, small, slices.Repeat([]byte{6}, 2+4+2))
 		close(loadedLevels[7])
 		time.Sleep(time.Second)
-		requireLevels(small, []byte{6, 6, 7, 7})
+		requireLevels(t, parts, small, []byte{6, 6, 7, 7})
 	})
 }
