@@ -154,7 +154,9 @@ func (d *deepSource) GetProtocolVersion(ledger chain.Sequence) (uint32, error) {
 
 // OpenScanned implements bucketlist.DeepSource.
 func (d *deepSource) OpenScanned(position bucketlist.Position, hash chain.Hash) bucketlist.RemoteParts {
-	return scannedBucket{d.openPart(deeplevels.Part{Position: position, Hash: hash})}
+	bucket := d.openPart(deeplevels.Part{Position: position, Hash: hash})
+	bucket.isScanned = true
+	return scannedBucket{bucket}
 }
 
 // OpenParts implements bucketlist.DeepSource.

@@ -21,6 +21,7 @@ type remoteBucket struct {
 	hasShadows bool
 	// hasInputs is true if smaller buckets can answer for it, so that no worker is idle for its load.
 	hasInputs bool
+	isScanned bool // as in storeclient.BucketRoute
 	sizeBytes atomic.Int64
 	holder    bucketHolder
 	// preparation is set once the stores have been asked to make the bucket's object ahead of its segment.
@@ -99,7 +100,7 @@ func (b *remoteBucket) getCommitCheckpoint() chain.Sequence {
 // completeRoute returns route with the properties of the bucket. formerAddress is a holder that has failed or is late, or empty.
 func (b *remoteBucket) completeRoute(route storeclient.BucketRoute, formerAddress string) storeclient.BucketRoute {
 	route.CommitCheckpoint = b.getCommitCheckpoint()
-	route.IsBackground = b.hasInputs
+	route.IsBackground, route.IsScanned = b.hasInputs, b.isScanned
 	route.AvoidedAddress = formerAddress
 	return route
 }

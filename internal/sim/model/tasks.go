@@ -48,14 +48,14 @@ func (t *task) isWaiting() bool {
 	return slices.ContainsFunc(t.after, func(other *task) bool { return !other.isDone() })
 }
 
-func (t *task) isUrgent() bool { return t.rank != nil && !t.rank.IsBackground }
+func (t *task) isUrgent() bool { return t.rank != nil && t.rank.Urgency != bucketcache.UrgencyBackground }
 
 // markUrgent records that a worker is idle until the load t, and therefore its inputs, have ended. It returns t, which may be nil.
 func (t *task) markUrgent() *task {
 	if t.isDone() || t.isUrgent() {
 		return t
 	}
-	t.rank.IsBackground = false
+	t.rank.Urgency = bucketcache.UrgencyState
 	for _, input := range t.after {
 		input.markUrgent()
 	}
@@ -194,7 +194,7 @@ func (s *simulation) requestBucket(position bucketlist.Position) *task {
 		amount[storeNetwork] += sizeBytes
 	}
 	s.bucketLoads[b] = s.addStoreTask(amount, seconds, inputLoads...)
-	s.bucketLoads[b].rank = &bucketcache.Rank{IsBackground: true, Checkpoint: b.to}
+	s.bucketLoads[b].rank = &bucketcache.Rank{Urgency: bucketcache.UrgencyBackground, Checkpoint: b.to}
 	s.largestBucketBytes = max(s.largestBucketBytes, sizeBytes/compressionRatio)
 	s.bucketCacheBytes += amount[storeDisk]
 	return s.bucketLoads[b]

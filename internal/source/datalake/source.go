@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"ledgersync/internal/engine"
@@ -211,59 +210,6 @@ func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 		return &engine.UnsupportedError{Ledger: missing.Sequence, Feature: fmt.Sprintf("protocol %d", header.Version)}
 	}
 	return err
-}
-
-// fillLedgers fetches the first batch of ledgers, and then the others in parallel, from one source unless that fails or is late.
-// A repair finds the stitched meta of a checkpoint only if its source changed a few times. batchSize and only are as in request.
-func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchSize uint32, only string, preferred *member) error {
-	if len(ledgers) == 0 {
-		return nil
-	}
-	var filledCount int
-	served, err := s.fetch(ctx, request{ledgers: getFirstBatch(ledgers, batchSize), batchSize: batchSize, only: only, preferred: preferred, accept: func(extracted []chain.Ledger) error {
-		filledCount = copy(ledgers, extracted)
-		return nil
-	}})
-	if err != nil {
-		return err
-	}
-	switch {
-	case served.isNetwork:
-		preferred = nil
-	case preferred == nil && only == "":
-		preferred = s.findFasterMember(served)
-	default:
-		preferred = served
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	if fetchCount, isLimited := ctx.Value(fetchLimitKey{}).(int); isLimited {
-		group.SetLimit(fetchCount)
-	}
-	for remaining, batchSize := ledgers[filledCount:], served.getBatchSize(); len(remaining) > 0; {
-		part := getFirstBatch(remaining, batchSize)
-		remaining = remaining[len(part):]
-		group.Go(func() error { return s.fillLedgers(ctx, part, batchSize, only, preferred) })
-	}
-	return group.Wait()
-}
-
-// findFasterMember returns a much faster source with the batches of served, or else served. One request may go to a slow
-// source by chance or after a failure, but that must not send the rest of its checkpoint there.
-func (s *Source) findFasterMember(served *member) *member {
-	members := *s.members.Load()
-	name := s.pool.FindFasterObjectMirror(served.name, func(name string) bool {
-		other := members[name]
-		return other != nil && !other.isNetwork && other.getBatchSize() == served.getBatchSize()
-	})
-	return cmp.Or(members[name], served)
-}
-
-// getFirstBatch returns the leading ledgers that share a batch of batchSize, or all if that is 0.
-func getFirstBatch(ledgers []chain.Ledger, batchSize uint32) []chain.Ledger {
-	if batchSize == 0 {
-		return ledgers
-	}
-	return ledgers[:min(len(ledgers), int(sep54.AlignRange(ledgers[0].Sequence, batchSize).Last-ledgers[0].Sequence)+1)]
 }
 
 // FindMeta implements engine.MetaSource.

@@ -36,12 +36,25 @@ func (s *Source) reduceSourceChanges(ctx context.Context, ledgers []chain.Ledger
 	if main := (*s.members.Load())[findMainSource(origins)]; main != nil && len(names) > maxSourceRuns {
 		main.gapTime.Store(new(time.Now()))
 	}
-	for index, name := range names {
-		if index > 0 && !slices.Contains(names[:index], name) {
-			start, end := findMixedRange(s.listOrigins(ledgers))
-			s.refetchLedgers(ctx, ledgers, start, end, batchSize, name)
+	for _, name := range s.listRefetchSources(names) {
+		start, end := findMixedRange(s.listOrigins(ledgers))
+		s.refetchLedgers(ctx, ledgers, start, end, batchSize, name)
+	}
+}
+
+// listRefetchSources returns the sources of all runs but the first, each once. Those that are much slower than another come last.
+func (s *Source) listRefetchSources(runNames []string) []string {
+	var fast, slow []string
+	for index, name := range runNames {
+		switch m := (*s.members.Load())[name]; {
+		case index == 0 || m == nil || slices.Contains(runNames[:index], name):
+		case s.findFasterMember(m, false) == m:
+			fast = append(fast, name)
+		default:
+			slow = append(slow, name)
 		}
 	}
+	return append(fast, slow...)
 }
 
 // findMixedRange returns the shortest range that leaves one change of source if one source supplies it: all that

@@ -16,6 +16,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/testutil/bubble"
 )
 
@@ -189,5 +190,33 @@ func TestGapCostsTheShorterSideOfOneCheckpoint(t *testing.T) {
 		if actual := gapLakeCount.Load(); actual != 0 {
 			t.Errorf("requests to the lake with the gap for the next checkpoint: expected 0, actual %d", actual)
 		}
+	})
+}
+
+func TestCheckpointLeavesASourceWithLittleBandwidth(t *testing.T) {
+	t.Parallel()
+	files := http.FileServer(http.Dir(writeUncompressedLake(t)))
+	bubble.Run(t, func(t *bubble.T) {
+		const transferTime = 60 * time.Millisecond
+		var link wait.Mutex
+		source := openSource(t, nil, startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if time.Sleep(40 * time.Millisecond); strings.Contains(request.URL.Path, "--64.xdr.") {
+				http.NotFound(response, request)
+				return
+			}
+			files.ServeHTTP(response, request)
+		})), startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			link.Lock()
+			defer link.Unlock()
+			if wait.Sleep(request.Context(), transferTime); strings.Contains(request.URL.Path, "--2.xdr.") {
+				http.NotFound(response, request)
+				return
+			}
+			files.ServeHTTP(response, request)
+		})))
+		require.NoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[:63])))
+		startTime := time.Now()
+		require.NoError(t, source.GetMeta(t.Context(), slices.Clone(getLedgers()[63:127])))
+		require.Less(t, time.Since(startTime), 32*transferTime, "time for 64 objects")
 	})
 }

@@ -34,11 +34,12 @@ func (p Position) GetCommitCheckpoint() chain.Sequence {
 // GetHomeIndex returns the number by which the stores take turns to load the bucket that is committed at commit. The snaps of a
 // level have consecutive numbers. A snap of the level above firstLevel has that of the snap into which it is merged.
 func GetHomeIndex(commit chain.Sequence, firstLevel int) uint64 {
-	// levelOffset keeps the few large snaps of the last levels apart.
-	const levelOffset = 5
+	// These keep the few large buckets of the last levels apart, and the currs of a level from its snap.
+	const levelOffset, mergeOffset = 5, 7
 	ledger := uint64(getHomeCheckpoint(commit, firstLevel)) &^ (chain.CheckpointLedgers - 1)
 	level := min((bits.TrailingZeros64(ledger)+1)/2, LevelCount-1)
-	return ledger/uint64(getSpillInterval(level)) + levelOffset*uint64(level)
+	mergeIndex := ledger / uint64(getSpillInterval(level-1)) % 4
+	return ledger/uint64(getSpillInterval(level)) + levelOffset*uint64(level) + mergeOffset*mergeIndex
 }
 
 // getHomeCheckpoint returns commit, but for a snap of the level above firstLevel the commit of the snap into which that is merged.

@@ -56,6 +56,8 @@ type Options struct {
 	Cores *coreslot.Pool
 	// StreamCount is the number of loads that read their sources at once.
 	StreamCount int
+	// BusyBytesPerSecond is the rate of content from which loads keep those of a lower Urgency waiting. Zero means 32 MiB.
+	BusyBytesPerSecond int64
 	// ReportDamage receives the cause whenever a file is discarded as damaged.
 	ReportDamage func(error)
 }
@@ -86,7 +88,10 @@ type entry struct {
 	// priority is the highest with which the bucket has been asked for. stream is the load's task in Cache.streams.
 	priority          atomic.Int64
 	stream            *coreslot.Task
+	activity          *classActivity // of the cache
 	isUninterruptible atomic.Bool
+	// isDownloading is set once the load has asked the mirrors.
+	isDownloading atomic.Bool
 	// demand is the highest with which the bucket has been asked for.
 	demand      demand
 	rivalLoaded chan struct{} // nil until a caller names a Rival, and closed if that has the bucket first
@@ -94,11 +99,12 @@ type entry struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	options Options
-	ctx     context.Context
-	cancel  context.CancelFunc
-	fetches sync.WaitGroup
-	streams *coreslot.Pool
+	options  Options
+	ctx      context.Context
+	cancel   context.CancelFunc
+	fetches  sync.WaitGroup
+	streams  *coreslot.Pool
+	activity classActivity
 	// removeLeftovers deletes the files of an earlier process.
 	removeLeftovers func()
 	// progressCount grows whenever any fetch advances.
@@ -118,6 +124,7 @@ func New(options Options) *Cache {
 		options.StallTimeout = defaultStallTimeout
 	}
 	c := &Cache{options: options, entries: map[chain.Hash]*entry{}, lostRaceTimes: map[chain.Hash]time.Time{}}
+	c.activity.busyBytesPerSecond = cmp.Or(options.BusyBytesPerSecond, defaultBusyBytesPerSecond)
 	c.streams = coreslot.NewStreamPool(options.StreamCount, streamIdleTimeout)
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(cmp.Or(options.Context, context.Background())))
 	c.removeLeftovers = sync.OnceFunc(func() { _ = os.RemoveAll(options.Directory) }) // A file that stays is never read.
@@ -235,7 +242,7 @@ func (c *Cache) findOrFetch(ctx context.Context, hash chain.Hash, fetch bucketli
 	case cached == nil && needed == demandUntilRivalLoads && time.Since(c.lostRaceTimes[hash]) < lostRaceTimeout:
 		return nil, ErrRivalLoaded
 	case cached == nil:
-		cached = &entry{done: make(chan struct{}), stream: c.streams.NewTask()}
+		cached = &entry{done: make(chan struct{}), stream: c.streams.NewTask(), activity: &c.activity}
 		cached.ctx, cached.cancel = context.WithCancel(context.WithValue(c.ctx, entryKey{}, cached))
 		c.entries[hash] = cached
 		defer c.fetches.Go(func() { c.fillEntry(cached, hash, fetch) }) // once it has its priority
@@ -317,10 +324,11 @@ type admittedReader struct {
 
 func (r *admittedReader) Read(buffer []byte) (int, error) {
 	c := r.cache
-	if priority := r.entry.getBlockPriority(); r.entry.stream.AcquireForBlock(priority) {
-		r.task.AcquireForBlock(priority)
+	if r.entry.acquireStream() {
+		r.task.AcquireForBlock(r.entry.getBlockPriority())
 	}
 	count, err := r.content.Read(buffer)
+	c.activity.recordBytes(r.entry.getClass(), count)
 	r.sizeBytes += int64(count)
 	r.entry.loadedBytes.Add(int64(count))
 	c.progressCount.Add(1)

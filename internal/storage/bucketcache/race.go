@@ -35,7 +35,7 @@ var ErrRivalLoaded = errors.New("another store has loaded the bucket first")
 // Rival is the same bucket in the cache of another store.
 type Rival interface {
 	// Load calls LoadTentatively there.
-	Load(ctx context.Context, isBackground bool) error
+	Load(ctx context.Context, urgency Urgency) error
 	// GetLoadedBytes calls Cache.GetLoadedBytes there.
 	GetLoadedBytes(ctx context.Context) (int64, error)
 	// GetLoadRate calls Cache.GetLoadRate there.
@@ -63,6 +63,13 @@ func (c *Cache) GetLoadRate() int64 {
 }
 
 type entryKey struct{}
+
+// BeginDownload tells the cache that the fetch that has ctx now waits for the mirrors, and not for other loads.
+func BeginDownload(ctx context.Context) {
+	if loading, isFetch := ctx.Value(entryKey{}).(*entry); isFetch {
+		loading.isDownloading.Store(true)
+	}
+}
 
 // MeterSource returns source, the compressed input of the fetch that has ctx. The time between its reads is this machine's.
 func MeterSource(ctx context.Context, source io.Reader) io.Reader {
@@ -164,10 +171,10 @@ func (c *Cache) watchLoad(e *entry, rival Rival) bool {
 }
 
 // hasSlowerLink reports whether rival has downloaded much faster than both this cache and the load of e, which advances at
-// bytesPerSecond. Neither a load without progress nor one slow file among fast ones says anything about the link.
+// bytesPerSecond. One slow file among fast ones says nothing about the link. A race of a download without progress costs the mirrors nothing.
 func (c *Cache) hasSlowerLink(e *entry, rival Rival, bytesPerSecond float64) bool {
 	if bytesPerSecond == 0 {
-		return false
+		return e.isDownloading.Load()
 	}
 	rivalRate, err := rival.GetLoadRate(e.ctx)
 	return err == nil && float64(rivalRate) > minLinkSpeedup*max(bytesPerSecond, float64(c.GetLoadRate()))
@@ -189,5 +196,5 @@ func (e *entry) runRace(rival Rival) bool {
 			}
 		}
 	})
-	return rival.Load(ctx, !e.isUrgent()) == nil
+	return rival.Load(ctx, e.getUrgency()) == nil
 }

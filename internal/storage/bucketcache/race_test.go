@@ -47,8 +47,8 @@ type cacheRival struct {
 	localDelay time.Duration
 }
 
-func (r cacheRival) Load(ctx context.Context, isBackground bool) error {
-	return r.LoadTentatively(bucketcache.WithRank(ctx, bucketcache.Rank{IsBackground: isBackground}), r.hash, r.newSlowFetch(0, r.localDelay))
+func (r cacheRival) Load(ctx context.Context, urgency bucketcache.Urgency) error {
+	return r.LoadTentatively(bucketcache.WithRank(ctx, bucketcache.Rank{Urgency: urgency}), r.hash, r.newSlowFetch(0, r.localDelay))
 }
 
 func (r cacheRival) GetLoadedBytes(context.Context) (int64, error) {
@@ -147,4 +147,27 @@ func TestLostLoadContinuesForACallerWithoutARival(t *testing.T) {
 			t.Fatalf("expected ErrRivalLoaded and 1 fetch, actual %v and %d", err, local.fetchCount.Load())
 		}
 	})
+}
+
+func TestLoadWithoutProgressIsRacedOnlyIfItWaitsForTheMirrors(t *testing.T) {
+	for isDownloading, expectedError := range map[bool]error{true: bucketcache.ErrRivalLoaded, false: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			local, other := newFixture(t, 1<<20), newFixture(t, 1<<20)
+			hash, rival := local.addBucket(), cacheRival{other, other.addBucket(), 0}
+			fetch := func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+				if isDownloading {
+					bucketcache.BeginDownload(ctx)
+				}
+				for range 5 {
+					wait.Sleep(ctx, time.Second)
+					activity.Note(ctx)
+				}
+				return local.fetch(ctx, hash, consume)
+			}
+			err := local.UseOrRace(t.Context(), hash, fetch, rival, func(*bucketlist.ServedBucket) error { return nil })
+			if !errors.Is(err, expectedError) {
+				t.Fatalf("isDownloading=%t: expected error %v, actual %v", isDownloading, expectedError, err)
+			}
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ledgersync/internal/platform/coreslot"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/bucketcache"
@@ -43,7 +44,7 @@ func TestLoadsEndInTheOrderOfTheirRanks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1<<20)
 		ranks := []bucketcache.Rank{
-			{IsBackground: true, Checkpoint: 63}, {IsBackground: true, Checkpoint: 127},
+			{Urgency: bucketcache.UrgencyBackground, Checkpoint: 63}, {Urgency: bucketcache.UrgencyBackground, Checkpoint: 127},
 			{Checkpoint: 383}, {Checkpoint: 319}, {Checkpoint: 255}, {Checkpoint: 191},
 		}
 		var results []<-chan time.Duration
@@ -68,7 +69,7 @@ func TestQueuedLoadSendsNoRequestUntilAnUrgentCallerPromotesIt(t *testing.T) {
 		hashes, fetch := f.addBuckets(3), f.newSlowFetch(blockDelay, 0)
 		newer := bucketcache.Rank{Checkpoint: 127}
 		first, second := f.startLoad(hashes[0], newer, fetch), f.startLoad(hashes[1], newer, fetch)
-		background := f.startLoad(hashes[2], bucketcache.Rank{IsBackground: true, Checkpoint: 63}, fetch)
+		background := f.startLoad(hashes[2], bucketcache.Rank{Urgency: bucketcache.UrgencyBackground, Checkpoint: 63}, fetch)
 		if time.Sleep(time.Second); f.fetchCount.Load() != 2 {
 			t.Errorf("expected 2 fetches, actual %d", f.fetchCount.Load())
 		}
@@ -84,7 +85,7 @@ func TestStalledLoadsDoNotHoldBackAnother(t *testing.T) {
 		f := newFixture(t, 1<<20)
 		hashes, fetch := f.addBuckets(3), f.newSlowFetch(time.Second, 0)
 		first, second := f.startLoad(hashes[0], bucketcache.Rank{}, fetch), f.startLoad(hashes[1], bucketcache.Rank{}, fetch)
-		if duration := <-f.startLoad(hashes[2], bucketcache.Rank{IsBackground: true}, f.fetch); duration > time.Second/2 {
+		if duration := <-f.startLoad(hashes[2], bucketcache.Rank{Urgency: bucketcache.UrgencyBackground}, f.fetch); duration > time.Second/2 {
 			t.Errorf("expected the background load within 500ms, actual %v", duration)
 		}
 		_, _ = <-first, <-second
@@ -99,7 +100,7 @@ func TestUninterruptibleLoadYieldsToNoOther(t *testing.T) {
 			bucketcache.BeginUninterruptible(ctx)
 			return fetch(ctx, hash, consume)
 		}
-		background := f.startLoad(hashes[0], bucketcache.Rank{IsBackground: true}, merge)
+		background := f.startLoad(hashes[0], bucketcache.Rank{Urgency: bucketcache.UrgencyBackground}, merge)
 		first, second := f.startLoad(hashes[1], bucketcache.Rank{}, fetch), f.startLoad(hashes[2], bucketcache.Rank{}, fetch)
 		if duration := <-background; duration > loadDuration*11/10 {
 			t.Errorf("expected the load after about %v, actual %v", loadDuration, duration)
@@ -109,17 +110,40 @@ func TestUninterruptibleLoadYieldsToNoOther(t *testing.T) {
 }
 
 func TestRivalTakesAQueuedLoadOnlyIfItIsUrgent(t *testing.T) {
-	for isBackground, expectedError := range map[bool]error{false: bucketcache.ErrRivalLoaded, true: nil} {
+	for urgency, expectedError := range map[bucketcache.Urgency]error{
+		bucketcache.UrgencyState: bucketcache.ErrRivalLoaded, bucketcache.UrgencyScan: bucketcache.ErrRivalLoaded, bucketcache.UrgencyBackground: nil,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			local, other := newFixture(t, 1<<20), newFixture(t, 1<<20)
 			hash, rival := local.addBucket(), cacheRival{other, other.addBucket(), 0}
 			hashes, fetch := local.addBuckets(2), local.newSlowFetch(blockDelay, 0)
 			first, second := local.startLoad(hashes[0], bucketcache.Rank{}, fetch), local.startLoad(hashes[1], bucketcache.Rank{}, fetch)
-			ctx := bucketcache.WithRank(t.Context(), bucketcache.Rank{IsBackground: isBackground, Checkpoint: 127})
+			ctx := bucketcache.WithRank(t.Context(), bucketcache.Rank{Urgency: urgency, Checkpoint: 127})
 			err := local.UseOrRace(ctx, hash, local.fetch, rival, func(*bucketlist.ServedBucket) error { return nil })
 			_, _ = <-first, <-second
 			if fetchCount := local.fetchCount.Load() + other.fetchCount.Load(); !errors.Is(err, expectedError) || fetchCount != 3 {
-				t.Fatalf("isBackground=%t: expected error %v and 3 fetches, actual %v and %d", isBackground, expectedError, err, fetchCount)
+				t.Fatalf("urgency=%d: expected error %v and 3 fetches, actual %v and %d", urgency, expectedError, err, fetchCount)
+			}
+		})
+	}
+}
+
+func TestLoadWaitsWhileAMoreUrgentOneIsFast(t *testing.T) {
+	const bytesPerSecond = 1000 * int64(time.Second) / int64(blockDelay)
+	for busyBytesPerSecond, expectsWait := range map[int64]bool{bytesPerSecond / 2: true, bytesPerSecond * 10: false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, 1<<20)
+			f.Cache.Close()
+			f.Cache = bucketcache.New(bucketcache.Options{
+				Directory: t.TempDir(), CapacityBytes: 1 << 20, Cores: coreslot.NewPool(4), StreamCount: 4, BusyBytesPerSecond: busyBytesPerSecond,
+			})
+			defer f.Cache.Close()
+			hashes := f.addBuckets(2)
+			state := f.startLoad(hashes[0], bucketcache.Rank{Checkpoint: 127}, f.newSlowFetch(blockDelay, 0))
+			time.Sleep(4 * blockDelay)
+			duration := <-f.startLoad(hashes[1], bucketcache.Rank{Urgency: bucketcache.UrgencyScan, Checkpoint: 63}, f.fetch)
+			if <-state; duration > loadDuration/2 != expectsWait {
+				t.Errorf("with BusyBytesPerSecond=%d: expected a wait: %t, actual duration %v", busyBytesPerSecond, expectsWait, duration)
 			}
 		})
 	}

@@ -27,7 +27,13 @@ func (s *Server) shouldSearchSegments() bool {
 func parseRank(request *http.Request) bucketcache.Rank {
 	parameters := request.URL.Query()
 	commitCheckpoint, _ := storehttp.ParseSequence(parameters.Get(storeclient.CommitParameter)) // It is only a hint.
-	return bucketcache.Rank{IsBackground: parameters.Has(storeclient.BackgroundParameter), Checkpoint: commitCheckpoint}
+	rank := bucketcache.Rank{Checkpoint: commitCheckpoint}
+	if parameters.Has(storeclient.BackgroundParameter) {
+		rank.Urgency = bucketcache.UrgencyBackground
+	} else if parameters.Has(storeclient.ScannedParameter) {
+		rank.Urgency = bucketcache.UrgencyScan
+	}
+	return rank
 }
 
 // newBucketFetch returns how the cache gets a bucket: from its own object, from the cache of the peer that request names,

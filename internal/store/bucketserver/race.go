@@ -17,8 +17,8 @@ type peerBucket struct {
 	hash   chain.Hash
 }
 
-func (p peerBucket) Load(ctx context.Context, isBackground bool) error {
-	p.route.IsBackground = isBackground
+func (p peerBucket) Load(ctx context.Context, urgency bucketcache.Urgency) error {
+	p.route.IsBackground, p.route.IsScanned = urgency == bucketcache.UrgencyBackground, urgency == bucketcache.UrgencyScan
 	return p.client.RaceBucket(ctx, p.route, p.hash)
 }
 

@@ -37,6 +37,8 @@ const (
 	RaceParameter = "race"
 	// BackgroundParameter is present for BucketRoute.IsBackground.
 	BackgroundParameter = "background"
+	// ScannedParameter is present for BucketRoute.IsScanned.
+	ScannedParameter = "scanned"
 	// CheckpointParameter, in a GET, names the checkpoint of a segment of that store which has the bucket.
 	CheckpointParameter = "checkpoint"
 
@@ -122,6 +124,8 @@ type BucketRoute struct {
 	AllowsRace bool
 	// IsBackground means that the sender can work without the bucket, so that its load yields to others.
 	IsBackground bool
+	// IsScanned means that only the sender's eviction scan needs the bucket, so that its load yields to those that all later states need.
+	IsScanned bool
 }
 
 func (r BucketRoute) encodeParameters() string {
@@ -137,6 +141,9 @@ func (r BucketRoute) encodeParameters() string {
 	}
 	if r.IsBackground {
 		parameters.Set(BackgroundParameter, "true")
+	}
+	if r.IsScanned {
+		parameters.Set(ScannedParameter, "true")
 	}
 	return parameters.Encode()
 }
