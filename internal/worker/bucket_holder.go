@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ type bucketHolder struct {
 	mutex    sync.Mutex
 	state    holderState
 	lateTime time.Duration
+	// lateAddresses are the former holders that were late. Lookups return to one only if the present holder fails, so that they end.
+	lateAddresses []string
 	// changed is closed when state changes. It is nil while nobody has asked for it.
 	changed chan struct{}
 }
@@ -70,12 +73,17 @@ func (h *bucketHolder) updateState(update func(*holderState)) bool {
 	return true
 }
 
-// addLateTime reports whether the holder has exceeded maxLateTime.
-func (h *bucketHolder) addLateTime(lateTime time.Duration) bool {
+// addLateTime returns nil until the holder has exceeded maxLateTime, and then those of routes that have not.
+func (h *bucketHolder) addLateTime(lateTime time.Duration, routes []storeclient.BucketRoute) (rivals []storeclient.BucketRoute) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.lateTime += lateTime
-	return h.lateTime >= maxLateTime
+	if h.lateTime += lateTime; h.lateTime < maxLateTime {
+		return nil
+	}
+	if !slices.Contains(h.lateAddresses, h.state.address) {
+		h.lateAddresses = append(h.lateAddresses, h.state.address)
+	}
+	return slices.DeleteFunc(slices.Clone(routes), func(route storeclient.BucketRoute) bool { return slices.Contains(h.lateAddresses, route.Address) })
 }
 
 func (h *bucketHolder) resetLateTime() {
@@ -100,8 +108,10 @@ func (b *remoteBucket) startMove(l *lease, formerAddress string, rivals []storec
 	l.worker.leaseGroup.Go(func() {
 		defer b.holder.updateState(func(state *holderState) { state.isMoving = false })
 		startTime := time.Now()
-		for _, route := range rivals {
-			if _, err := l.worker.storeClient.QueryBucket(ctx, b.completeRoute(route, formerAddress), b.id.Hash, nil); err == nil {
+		for index, route := range rivals {
+			route = b.completeRoute(route, formerAddress)
+			route.AllowsRace = index+1 < len(rivals) && rivals[index+1].Address == route.PeerAddress
+			if _, err := l.worker.storeClient.QueryBucket(ctx, route, b.id.Hash, nil); err == nil {
 				b.holder.updateState(func(state *holderState) { state.address = route.Address })
 				slog.Debug("lookups moved", "hash", b.id.Hash, "from", formerAddress, "to", route.Address, "duration", time.Since(startTime))
 				return

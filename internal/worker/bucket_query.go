@@ -25,8 +25,8 @@ type bucketQuery struct {
 	// isBackground is that of storeclient.BucketRoute.
 	isBackground bool
 	round        *lookupRound
-	// hasFailed is set once a store has failed. The first store must not then refer the worker to that one.
-	hasFailed bool
+	// hasFailed holds the address of each store that has failed. No other store may then refer the worker to that one.
+	hasFailed map[string]bool
 }
 
 // routeFailures is the outcome of one attempt at each route.
@@ -42,6 +42,7 @@ type routeFailures struct {
 func (q *bucketQuery) send(ctx context.Context) ([]byte, error) {
 	outage := mirrorOutage{lease: q.lease, hash: q.id.Hash}
 	defer outage.clearProblem()
+	q.hasFailed = map[string]bool{}
 	for retries := q.lease.worker.startRetries(problemLookup); ; {
 		_, _, storesChanged := q.lease.worker.getStores()
 		records, failures := q.askRoutes(ctx)
@@ -85,7 +86,7 @@ func (q *bucketQuery) askRoutes(ctx context.Context) (records []byte, _ routeFai
 		if errors.Is(err, errRouteChanged) || ctx.Err() != nil { // The store has not failed.
 			return nil, routeFailures{last: err}
 		}
-		q.hasFailed = true
+		q.hasFailed[route.Address] = true
 		failures.add(err, slices.ContainsFunc(connected, func(other storeclient.BucketRoute) bool { return other.Address == route.Address }))
 		isSilent := errors.Is(err, storeclient.ErrStalled)
 		if isSilent || route.Address == holder {
@@ -119,14 +120,16 @@ func (l *lease) countLookupRetry(ctx context.Context) {
 }
 
 // askStore asks the store of routes[index], until another replaces holder.
-func (q *bucketQuery) askStore(ctx context.Context, routes []storeclient.BucketRoute, index int, holder string) (storeclient.BucketAnswer, error) {
+func (q *bucketQuery) askStore(
+	ctx context.Context, routes []storeclient.BucketRoute, index int, holder string,
+) (storeclient.BucketAnswer, error) {
 	formerAddress := holder
 	if routes[index].Address == holder {
 		formerAddress = ""
 	}
 	route := q.completeRoute(routes[index], formerAddress)
 	route.IsBackground = route.IsBackground || q.isBackground
-	route.AllowsRace = holder == "" && !q.hasFailed
+	route.AllowsRace = route.Address != holder && route.PeerAddress != holder && !q.hasFailed[route.PeerAddress]
 	defer q.round.beginRequest(route.Address)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -161,8 +164,8 @@ func (q *bucketQuery) watchRequest(ctx context.Context, routes []storeclient.Buc
 			return
 		case <-ticker.C:
 			isLate = isLookup && q.round.isHalfAnswered()
-			if isLate && q.holder.addLateTime(protocol.HeartbeatInterval) {
-				q.startMove(q.lease, holder, moveToFront(connected, holder)[1:])
+			if isLate {
+				q.startMove(q.lease, holder, q.holder.addLateTime(protocol.HeartbeatInterval, connected))
 			}
 		case <-holderChanged:
 		case <-storesChanged:

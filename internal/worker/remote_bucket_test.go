@@ -29,6 +29,7 @@ type lookupFixture struct {
 	bucket      *remoteBucket
 	isLoading   atomic.Bool
 	delay       atomic.Int64 // of each answer of the first store
+	secondDelay atomic.Int64 // of each lookup at the second store
 	silentCount atomic.Int32
 	isLoaded    chan struct{}
 	firstName   string
@@ -92,11 +93,16 @@ func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.R
 		storeclient.WriteError(response, *err)
 		return
 	}
-	for end := time.Now().Add(time.Duration(f.delay.Load())); time.Now().Before(end) && request.Context().Err() == nil; {
+	delayLookup(response, request, &f.delay)
+	writeAnswer(response, "first")
+}
+
+func delayLookup(response http.ResponseWriter, request *http.Request, delay *atomic.Int64) {
+	end := time.Now().Add(time.Duration(delay.Load()))
+	for request.ContentLength > 0 && time.Now().Before(end) && request.Context().Err() == nil {
 		time.Sleep(transport.KeepAliveInterval / 5)
 		response.WriteHeader(http.StatusProcessing)
 	}
-	writeAnswer(response, "first")
 }
 
 func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.Request) {
@@ -109,6 +115,7 @@ func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.
 	for {
 		select {
 		case <-f.isLoaded:
+			delayLookup(response, request, &f.secondDelay)
 			writeAnswer(response, "second")
 			return
 		case <-request.Context().Done():
@@ -275,5 +282,17 @@ func TestFirstLookupStopsWaitingForALoadOnceTheFirstStoreIsListed(t *testing.T) 
 		testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
 		f.setFirstListed(true)
 		requireEqual(t, "store that answered", "first", <-answers)
+	})
+}
+
+func TestLookupEndsIfEveryStoreIsLate(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		close(f.isLoaded)
+		f.delay.Store(int64(2 * maxLateTime))
+		f.secondDelay.Store(int64(2 * maxLateTime))
+		startTime := time.Now()
+		f.requireAnswer("second")
+		require.Less(t, time.Since(startTime), 4*maxLateTime)
 	})
 }

@@ -90,8 +90,8 @@ type entry struct {
 	stream            *coreslot.Task
 	activity          *classActivity // of the cache
 	isUninterruptible atomic.Bool
-	// isDownloading is set once the load has asked the mirrors.
-	isDownloading atomic.Bool
+	// waitState counts the starts and ends of the load's waits for other loads, so it is odd during one.
+	waitState atomic.Int64
 	// demand is the highest with which the bucket has been asked for.
 	demand      demand
 	rivalLoaded chan struct{} // nil until a caller names a Rival, and closed if that has the bucket first

@@ -64,11 +64,17 @@ func (c *Cache) GetLoadRate() int64 {
 
 type entryKey struct{}
 
-// BeginDownload tells the cache that the fetch that has ctx now waits for the mirrors, and not for other loads.
-func BeginDownload(ctx context.Context) {
+// BeginWait tells the cache that the fetch that has ctx waits for other loads until end is called, so that it is not raced for its lack of progress.
+func BeginWait(ctx context.Context) (end func()) {
 	if loading, isFetch := ctx.Value(entryKey{}).(*entry); isFetch {
-		loading.isDownloading.Store(true)
+		return loading.beginWait()
 	}
+	return func() {}
+}
+
+func (e *entry) beginWait() (end func()) {
+	e.waitState.Add(1)
+	return func() { e.waitState.Add(1) }
 }
 
 // MeterSource returns source, the compressed input of the fetch that has ctx. The time between its reads is this machine's.
@@ -151,7 +157,7 @@ func (c *Cache) startRace(loading *entry, hash chain.Hash, rival Rival) <-chan s
 // watchLoad reports whether rival has loaded the bucket before the load of e has ended. Each lost race doubles the time to the next.
 func (c *Cache) watchLoad(e *entry, rival Rival) bool {
 	for interval := raceInterval; ; {
-		startBytes, startLocalTime := e.loadedBytes.Load(), e.localTime.Load()
+		startBytes, startLocalTime, startWaitState := e.loadedBytes.Load(), e.localTime.Load(), e.waitState.Load()
 		if !wait.Sleep(e.ctx, interval) {
 			return false
 		}
@@ -160,7 +166,9 @@ func (c *Cache) watchLoad(e *entry, rival Rival) bool {
 			continue
 		}
 		isLocallyBound := time.Duration(e.localTime.Load()-startLocalTime) > interval/2
-		if !isLocallyBound && !c.hasSlowerLink(e, rival, bytesPerSecond) {
+		// Its disk may block, or it may not reach the mirrors. The rival's download then takes nothing from it.
+		isBlocked := bytesPerSecond == 0 && startWaitState%2 == 0 && e.waitState.Load() == startWaitState
+		if !isLocallyBound && !isBlocked && !c.hasSlowerLink(e, rival, bytesPerSecond) {
 			continue
 		}
 		if e.runRace(rival) {
@@ -171,10 +179,10 @@ func (c *Cache) watchLoad(e *entry, rival Rival) bool {
 }
 
 // hasSlowerLink reports whether rival has downloaded much faster than both this cache and the load of e, which advances at
-// bytesPerSecond. One slow file among fast ones says nothing about the link. A race of a download without progress costs the mirrors nothing.
+// bytesPerSecond. Neither a load without progress nor one slow file among fast ones says anything about the link.
 func (c *Cache) hasSlowerLink(e *entry, rival Rival, bytesPerSecond float64) bool {
 	if bytesPerSecond == 0 {
-		return e.isDownloading.Load()
+		return false
 	}
 	rivalRate, err := rival.GetLoadRate(e.ctx)
 	return err == nil && float64(rivalRate) > minLinkSpeedup*max(bytesPerSecond, float64(c.GetLoadRate()))

@@ -149,14 +149,14 @@ func TestLostLoadContinuesForACallerWithoutARival(t *testing.T) {
 	})
 }
 
-func TestLoadWithoutProgressIsRacedOnlyIfItWaitsForTheMirrors(t *testing.T) {
-	for isDownloading, expectedError := range map[bool]error{true: bucketcache.ErrRivalLoaded, false: nil} {
+func TestLoadWithoutProgressIsRacedUnlessItWaitsForOtherLoads(t *testing.T) {
+	for isWaiting, expectedError := range map[bool]error{false: bucketcache.ErrRivalLoaded, true: nil} {
 		synctest.Test(t, func(t *testing.T) {
 			local, other := newFixture(t, 1<<20), newFixture(t, 1<<20)
 			hash, rival := local.addBucket(), cacheRival{other, other.addBucket(), 0}
 			fetch := func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
-				if isDownloading {
-					bucketcache.BeginDownload(ctx)
+				if isWaiting {
+					defer bucketcache.BeginWait(ctx)()
 				}
 				for range 5 {
 					wait.Sleep(ctx, time.Second)
@@ -166,7 +166,7 @@ func TestLoadWithoutProgressIsRacedOnlyIfItWaitsForTheMirrors(t *testing.T) {
 			}
 			err := local.UseOrRace(t.Context(), hash, fetch, rival, func(*bucketlist.ServedBucket) error { return nil })
 			if !errors.Is(err, expectedError) {
-				t.Fatalf("isDownloading=%t: expected error %v, actual %v", isDownloading, expectedError, err)
+				t.Fatalf("isWaiting=%t: expected error %v, actual %v", isWaiting, expectedError, err)
 			}
 		})
 	}

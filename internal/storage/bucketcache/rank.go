@@ -107,6 +107,7 @@ func (e *entry) acquireStream() bool {
 // waitForTurn returns once the load of e has a stream slot, or ctx has ended. Until then it costs the sources nothing.
 // The wait of an urgent load counts as this machine's time, so that a rival with a shorter queue takes it.
 func (e *entry) waitForTurn(ctx context.Context) {
+	defer e.beginWait()()
 	for startTime := time.Now(); !e.acquireStream() && ctx.Err() == nil; startTime = time.Now() {
 		if e.isUrgent() {
 			e.localTime.Add(int64(time.Since(startTime)))

@@ -81,6 +81,7 @@ func (s *Server) mergeBucket(ctx context.Context, id segment.ObjectID, isLastRes
 
 // loadInputs precedes the first download of an input, since a store ends a download that is not read.
 func (s *Server) loadInputs(ctx context.Context, inputs []*mergeInput) error {
+	defer bucketcache.BeginWait(ctx)()
 	ctx, cancel := context.WithTimeout(ctx, inputLoadTimeout)
 	defer cancel()
 	loads, ctx := errgroup.WithContext(ctx)

@@ -86,7 +86,6 @@ func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, isUnpro
 	if !m.isEnabled() {
 		return fmt.Errorf("fetch bucket %s: read-through is disabled", hash)
 	}
-	bucketcache.BeginDownload(ctx)
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, IsUnproven: isUnproven}

@@ -7,21 +7,28 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// ListBucketRoutes returns the connected stores to ask for a bucket, in order. Each takes
-// the bucket from the first if that has it, and the first from the second.
+// ListBucketRoutes returns the connected stores to ask for a bucket, in order. The peer of each is the next.
 //
 // Consecutive keys give each member its turn, which a hash of so few buckets would not. The
 // order depends only on the members and their zones, so no fault moves the bucket of another store.
 func ListBucketRoutes(stores []protocol.StoreInfo, key uint64) (routes []BucketRoute) {
-	ranked := slices.DeleteFunc(rankBucketStores(stores, key), func(store protocol.StoreInfo) bool { return !store.Connected && !store.Writable })
+	ranked := slices.DeleteFunc(rankBucketStores(stores, key), func(store protocol.StoreInfo) bool { return !isConnected(store) })
 	for index, store := range ranked[:min(len(ranked), maxStoreAttempts)] {
-		route := BucketRoute{Address: store.Address}
-		if len(ranked) > 1 {
-			route.PeerAddress = ranked[1-min(index, 1)].Address
+		if routes = append(routes, BucketRoute{Address: store.Address}); index > 0 {
+			routes[index-1].PeerAddress = store.Address
 		}
-		routes = append(routes, route)
 	}
 	return routes
+}
+
+func isConnected(store protocol.StoreInfo) bool { return store.Connected || store.Writable }
+
+// isSameZone takes the absent stores without a zone for one zone, since a new leader does not list the zones of the stores that it has lost.
+func isSameZone(a, b protocol.StoreInfo) bool {
+	if a.Zone != "" || b.Zone != "" {
+		return a.Zone == b.Zone
+	}
+	return a.Name == b.Name || !isConnected(a) && !isConnected(b)
 }
 
 // rankBucketStores returns all stores: the first for key, those of the other zones, and the rest. The other zones' stores take turns to be second.
@@ -33,7 +40,7 @@ func rankBucketStores(stores []protocol.StoreInfo, key uint64) []protocol.StoreI
 	first := sorted[key%uint64(len(sorted))]
 	var ownZone, otherZones []protocol.StoreInfo
 	for _, store := range sorted {
-		if store.Name == first.Name || store.Zone == first.Zone && first.Zone != "" {
+		if isSameZone(store, first) {
 			ownZone = append(ownZone, store)
 		} else {
 			otherZones = append(otherZones, store)

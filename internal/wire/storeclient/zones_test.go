@@ -33,7 +33,9 @@ func TestBucketsOfALostZoneSpreadEvenlyAndNoOtherMoves(t *testing.T) {
 		name := fmt.Sprint(index)
 		store := protocol.StoreInfo{Member: protocol.Member{Name: name, Address: name}, Zone: fmt.Sprint(index % 3), Connected: true}
 		stores = append(stores, store)
-		store.Connected = index%3 != 0
+		if index%3 == 0 {
+			store.Connected, store.Zone = false, ""
+		}
 		survivors = append(survivors, store)
 	}
 	firstCounts, movedCounts := map[string]int{}, map[string]int{}
