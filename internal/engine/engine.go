@@ -121,7 +121,8 @@ type Engine interface {
 // Preparer is implemented by an Engine that can do a part of its work without the state.
 type Preparer interface {
 	// PrepareInput records the result in ledgers, which are anchored input. They close as without it, at a lower cost.
-	PrepareInput(ledgers []chain.Ledger)
+	// It reports false if the engine has no such work for their protocol.
+	PrepareInput(ledgers []chain.Ledger) bool
 }
 
 // Session closes consecutive ledgers. It is not safe for concurrent use.

@@ -135,6 +135,7 @@ func (s *session) startCopy(sessionContext context.Context, segments *segmentsto
 		detach := context.AfterFunc(sessionContext, cancel)
 		defer detach()
 		err := s.copies.runCopy(ctx, func() error {
+			s.buckets.Cache.YieldToUrgentLoads(ctx)
 			detach()
 			return s.transfers.copySegment(ctx, segments, request)
 		})

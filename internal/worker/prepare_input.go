@@ -4,11 +4,19 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
+)
+
+// A full mirror divides its bandwidth by connection, and the workers have far more of those than the loads that they all wait for.
+// So a preparation whose input takes longer than maxPreparationWait pauses for a multiple of the excess. See journal/first-loads-at-scale.md.
+const (
+	maxPreparationWait       = 2 * protocol.HeartbeatInterval
+	preparationBackoffFactor = 4
 )
 
 // openWhilePreparing is openAnchoredReplayer. While that only waits for the stores, input is fetched and prepared.
@@ -41,15 +49,17 @@ func (l *lease) waitUntilIdle(ctx context.Context) bool {
 func (p *prefetcher) prepareAhead(ctx context.Context) (checkpointCount int) {
 	preparer, isPreparer := p.lease.node.engine.(engine.Preparer)
 	for isPreparer && p.lease.waitUntilIdle(ctx) {
+		startTime := time.Now()
 		checkpoint := p.waitForCheckpoint(ctx, checkpointCount)
-		if checkpoint == nil {
+		lateTime := time.Since(startTime) - maxPreparationWait
+		if checkpoint == nil || !preparer.PrepareInput(checkpoint.ledgers) {
 			break
 		}
-		preparer.PrepareInput(checkpoint.ledgers)
 		checkpointCount++
 		if !checkpoint.moveToBudget(p.lease.worker.memory.preparedInput) {
 			break
 		}
+		wait.Sleep(ctx, preparationBackoffFactor*lateTime)
 	}
 	return checkpointCount
 }

@@ -74,10 +74,8 @@ func (e *Engine) canExecute(ledger *chain.Ledger) bool {
 }
 
 // PrepareInput implements engine.Preparer.
-func (e *Engine) PrepareInput(ledgers []chain.Ledger) {
-	if e.canExecute(&ledgers[len(ledgers)-1]) {
-		e.options.Executor.PrepareInput(ledgers)
-	}
+func (e *Engine) PrepareInput(ledgers []chain.Ledger) bool {
+	return e.canExecute(&ledgers[len(ledgers)-1]) && e.options.Executor.PrepareInput(ledgers)
 }
 
 // Open implements engine.Engine.

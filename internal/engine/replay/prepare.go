@@ -13,7 +13,7 @@ import (
 
 // PrepareInput implements engine.Preparer. It verifies the signatures that are by the master key of
 // a source account, since only those keys are known without the state. If one is invalid, it sets nothing.
-func (e *Engine) PrepareInput(ledgers []chain.Ledger) {
+func (e *Engine) PrepareInput(ledgers []chain.Ledger) bool {
 	networkID, transactionCount := archive.ComputeNetworkID(e.options.Passphrase), 0
 	for index := range ledgers {
 		transactionCount += countEnvelopes(ledgers[index].Transactions)
@@ -34,12 +34,13 @@ func (e *Engine) PrepareInput(ledgers []chain.Ledger) {
 		}
 	}
 	if !deferred.Wait() {
-		return
+		return true
 	}
 	for index := range ledgers {
 		slices.Sort(fingerprints[index])
 		ledgers[index].VerifiedSignatures = fingerprints[index]
 	}
+	return true
 }
 
 // findSourceKey returns the key of the source account of tx, or of one of its operations, that has the hint of candidate, or nil.

@@ -15,6 +15,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/storehttp"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
@@ -94,12 +95,8 @@ func (s *Server) handleBucket(response http.ResponseWriter, request *http.Reques
 	}
 	needsOtherSource := scope != storeclient.ScopeCache && !s.Cache.Contains(hash)
 	if needsOtherSource && s.shouldSearchSegments() {
-		if location, isFound := s.options.Reader.LocateBucket(request.Context(), hash); isFound && location.Address == "" {
-			return s.serveSegmentBucket(response, request, hash, location.Checkpoint)
-		} else if isFound {
-			target := fmt.Sprintf("https://%s%s?%s=%d", location.Address, request.URL.Path, storeclient.CheckpointParameter, location.Checkpoint)
-			http.Redirect(response, request, target, http.StatusTemporaryRedirect)
-			return nil
+		if location, isFound := s.options.Reader.LocateBucket(request.Context(), hash); isFound {
+			return s.serveLocatedBucket(response, request, location)
 		}
 	}
 	var fetch bucketlist.FetchFunc
@@ -110,6 +107,21 @@ func (s *Server) handleBucket(response http.ResponseWriter, request *http.Reques
 		output := storehttp.NewBody(response, request, nil)
 		return output.Finish(s.runScheduled(priorityTransfer, output, func(output io.Writer) error { return encodeBucket(output, bucket) }))
 	})
+}
+
+// serveLocatedBucket supplies the bucket at location, or redirects to the store that has it.
+func (s *Server) serveLocatedBucket(response http.ResponseWriter, request *http.Request, location reader.BucketLocation) error {
+	if location.Storage == segment.StorageMerge { // Its derivation takes the cores of many stores.
+		keepAlive := storehttp.StartKeepAlive(response)
+		s.Cache.YieldToUrgentLoads(request.Context())
+		keepAlive.Stop()
+	}
+	if location.Address == "" {
+		return s.serveSegmentBucket(response, request, location.Hash, location.Checkpoint)
+	}
+	target := fmt.Sprintf("https://%s%s?%s=%d", location.Address, request.URL.Path, storeclient.CheckpointParameter, location.Checkpoint)
+	http.Redirect(response, request, target, http.StatusTemporaryRedirect)
+	return nil
 }
 
 // encodeBucket writes bucket in the encoding of an object.
