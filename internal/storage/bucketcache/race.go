@@ -65,8 +65,9 @@ func (c *Cache) GetLoadRate() int64 {
 type entryKey struct{}
 
 // BeginWait tells the cache that the fetch that has ctx waits for other loads until end is called, so that it is not raced for its lack of progress.
+// A load with UrgencyState is raced anyway, since one slow input would keep every later chunk waiting.
 func BeginWait(ctx context.Context) (end func()) {
-	if loading, isFetch := ctx.Value(entryKey{}).(*entry); isFetch {
+	if loading, isFetch := ctx.Value(entryKey{}).(*entry); isFetch && loading.getUrgency() != UrgencyState {
 		return loading.beginWait()
 	}
 	return func() {}

@@ -149,13 +149,21 @@ func TestLostLoadContinuesForACallerWithoutARival(t *testing.T) {
 	})
 }
 
-func TestLoadWithoutProgressIsRacedUnlessItWaitsForOtherLoads(t *testing.T) {
-	for isWaiting, expectedError := range map[bool]error{false: bucketcache.ErrRivalLoaded, true: nil} {
+func TestLoadWithoutProgressIsRacedUnlessAScanWaitsForOtherLoads(t *testing.T) {
+	for _, test := range []struct {
+		urgency       bucketcache.Urgency
+		isWaiting     bool
+		expectedError error
+	}{
+		{bucketcache.UrgencyScan, false, bucketcache.ErrRivalLoaded},
+		{bucketcache.UrgencyScan, true, nil},
+		{bucketcache.UrgencyState, true, bucketcache.ErrRivalLoaded},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			local, other := newFixture(t, 1<<20), newFixture(t, 1<<20)
 			hash, rival := local.addBucket(), cacheRival{other, other.addBucket(), 0}
 			fetch := func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
-				if isWaiting {
+				if test.isWaiting {
 					defer bucketcache.BeginWait(ctx)()
 				}
 				for range 5 {
@@ -164,9 +172,10 @@ func TestLoadWithoutProgressIsRacedUnlessItWaitsForOtherLoads(t *testing.T) {
 				}
 				return local.fetch(ctx, hash, consume)
 			}
-			err := local.UseOrRace(t.Context(), hash, fetch, rival, func(*bucketlist.ServedBucket) error { return nil })
-			if !errors.Is(err, expectedError) {
-				t.Fatalf("isWaiting=%t: expected error %v, actual %v", isWaiting, expectedError, err)
+			ctx := bucketcache.WithRank(t.Context(), bucketcache.Rank{Urgency: test.urgency})
+			err := local.UseOrRace(ctx, hash, fetch, rival, func(*bucketlist.ServedBucket) error { return nil })
+			if !errors.Is(err, test.expectedError) {
+				t.Fatalf("case %+v: actual error %v", test, err)
 			}
 		})
 	}
