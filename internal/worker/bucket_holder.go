@@ -73,17 +73,23 @@ func (h *bucketHolder) updateState(update func(*holderState)) bool {
 	return true
 }
 
-// addLateTime returns nil until the holder has exceeded maxLateTime, and then those of routes that have not.
-func (h *bucketHolder) addLateTime(lateTime time.Duration, routes []storeclient.BucketRoute) (rivals []storeclient.BucketRoute) {
+// addLateTime reports whether the holder has exceeded maxLateTime.
+func (h *bucketHolder) addLateTime(lateTime time.Duration) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.lateTime += lateTime; h.lateTime < maxLateTime {
-		return nil
-	}
+	h.lateTime += lateTime
+	return h.lateTime >= maxLateTime
+}
+
+// listRivals records that the holder is late, and returns those of routes that have not been.
+func (h *bucketHolder) listRivals(routes []storeclient.BucketRoute) []storeclient.BucketRoute {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	if !slices.Contains(h.lateAddresses, h.state.address) {
 		h.lateAddresses = append(h.lateAddresses, h.state.address)
 	}
-	return slices.DeleteFunc(slices.Clone(routes), func(route storeclient.BucketRoute) bool { return slices.Contains(h.lateAddresses, route.Address) })
+	wasLate := func(route storeclient.BucketRoute) bool { return slices.Contains(h.lateAddresses, route.Address) }
+	return slices.DeleteFunc(slices.Clone(routes), wasLate)
 }
 
 func (h *bucketHolder) resetLateTime() {

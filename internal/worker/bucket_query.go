@@ -32,8 +32,10 @@ type bucketQuery struct {
 // routeFailures is the outcome of one attempt at each route.
 type routeFailures struct {
 	last error
-	// isFinal is true if every connected store has refused the bucket, since one store's refusal may be its own fault.
-	isFinal bool
+	// refusal is the last error of a store that cannot supply the bucket, or nil. That may be its own fault.
+	refusal error
+	// mayRecover is true if a store that is neither absent nor silent has had another error.
+	mayRecover bool
 	// outage is the refusal of a store that got no answer from the mirrors, or nil.
 	outage error
 }
@@ -53,10 +55,10 @@ func (q *bucketQuery) send(ctx context.Context) ([]byte, error) {
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
 		case errors.Is(failures.last, errRouteChanged):
-		case !failures.isFinal:
+		case failures.refusal == nil || failures.mayRecover:
 			retries.waitAfter(ctx, storesChanged, fmt.Errorf("bucket %s: %w", q.id.Hash, failures.last))
 		case failures.outage == nil:
-			return nil, failures.last
+			return nil, failures.refusal
 		default:
 			if err := outage.waitAfter(failures.outage); err != nil {
 				return nil, err
@@ -70,7 +72,7 @@ func (q *bucketQuery) askRoutes(ctx context.Context) (records []byte, _ routeFai
 	holder := q.holder.getAddress()
 	connected, _ := q.listConnectedRoutes(q.lease)
 	routes := moveToFront(connected, holder)
-	failures := routeFailures{last: errNoConnectedStore, isFinal: len(connected) > 0}
+	failures := routeFailures{last: errNoConnectedStore}
 	if len(routes) == 0 {
 		q.lease.countLookupRetry(ctx)
 	}
@@ -86,29 +88,29 @@ func (q *bucketQuery) askRoutes(ctx context.Context) (records []byte, _ routeFai
 		if errors.Is(err, errRouteChanged) || ctx.Err() != nil { // The store has not failed.
 			return nil, routeFailures{last: err}
 		}
+		// A silent store may answer again long before another has loaded the bucket, so it is passed over only once the move has failed.
+		state, _ := q.holder.getState()
+		isRepeated := errors.Is(err, storeclient.ErrStalled) && (state.isMoving || !q.hasFailed[route.Address])
 		q.hasFailed[route.Address] = true
-		failures.add(err, slices.ContainsFunc(connected, func(other storeclient.BucketRoute) bool { return other.Address == route.Address }))
-		isSilent := errors.Is(err, storeclient.ErrStalled)
-		if isSilent || route.Address == holder {
+		if isRepeated || route.Address == holder {
 			q.startMove(q.lease, route.Address, routes[index+1:])
 		}
-		if isSilent { // It may answer again long before another store has loaded the bucket.
+		if isRepeated {
 			return nil, routeFailures{last: err}
 		}
+		failures.add(err, slices.ContainsFunc(connected, func(other storeclient.BucketRoute) bool { return other.Address == route.Address }))
 	}
 	return nil, failures
 }
 
 func (f *routeFailures) add(err error, isConnected bool) {
-	if !isConnected {
-		return
-	}
 	switch f.last = err; {
 	case errors.Is(err, storeclient.ErrMirrorsUnavailable):
-		f.outage = err
+		f.outage, f.refusal = err, err
 	case errors.Is(err, storeclient.ErrNotFound), errors.Is(err, storeclient.ErrDiskFull):
-	default:
-		f.isFinal = false
+		f.refusal = err
+	case isConnected && !errors.Is(err, storeclient.ErrStalled):
+		f.mayRecover = true
 	}
 }
 
@@ -163,13 +165,23 @@ func (q *bucketQuery) watchRequest(ctx context.Context, routes []storeclient.Buc
 			}
 			return
 		case <-ticker.C:
-			isLate = isLookup && q.round.isHalfAnswered()
-			if isLate {
-				q.startMove(q.lease, holder, q.holder.addLateTime(protocol.HeartbeatInterval, connected))
+			if isLate = isLookup && q.round.isHalfAnswered(); isLate {
+				q.recordLateTick(holder, connected)
 			}
 		case <-holderChanged:
 		case <-storesChanged:
 		}
+	}
+}
+
+// recordLateTick moves the bucket to another of routes once holder has been late for maxLateTime, for this bucket or another.
+func (q *bucketQuery) recordLateTick(holder string, routes []storeclient.BucketRoute) {
+	late := &q.lease.worker.lateStores
+	if q.holder.addLateTime(protocol.HeartbeatInterval) {
+		late.addStore(holder)
+	}
+	if late.isLate(holder) {
+		q.startMove(q.lease, holder, q.holder.listRivals(routes))
 	}
 }
 

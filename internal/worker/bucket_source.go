@@ -66,7 +66,7 @@ func (s *source) fetchBucket(ctx context.Context, hash chain.Hash, home bucketHo
 			scope = storeclient.ScopeMirrors
 		}
 		stores, _, _ := s.worker.getStores()
-		routes := storeclient.ListBucketRoutes(stores, home.key)
+		routes := s.worker.lateStores.listRoutes(stores, home.key)
 		for index := range routes {
 			routes[index].CommitCheckpoint = home.commitCheckpoint
 		}

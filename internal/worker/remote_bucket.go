@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -86,7 +87,7 @@ func (b *remoteBucket) query(ctx context.Context, l *lease, round *lookupRound, 
 // listConnectedRoutes returns the stores to ask, in order, while the bucket has no holder.
 func (b *remoteBucket) listConnectedRoutes(l *lease) (_ []storeclient.BucketRoute, storesChanged <-chan struct{}) {
 	stores, _, storesChanged := l.worker.getStores()
-	return storeclient.ListBucketRoutes(stores, l.getHomeKey(b.id.Checkpoint)), storesChanged
+	return l.worker.lateStores.listRoutes(stores, l.getHomeKey(b.id.Checkpoint)), storesChanged
 }
 
 // getCommitCheckpoint returns storeclient.BucketRoute.CommitCheckpoint. No store can repeat a merge with shadows.
@@ -101,7 +102,7 @@ func (b *remoteBucket) getCommitCheckpoint() chain.Sequence {
 func (b *remoteBucket) completeRoute(route storeclient.BucketRoute, formerAddress string) storeclient.BucketRoute {
 	route.CommitCheckpoint = b.getCommitCheckpoint()
 	route.IsBackground, route.IsScanned = b.hasInputs, b.isScanned
-	route.AvoidedAddress = formerAddress
+	route.AvoidedAddress = cmp.Or(formerAddress, route.AvoidedAddress)
 	return route
 }
 

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"net/url"
@@ -294,5 +295,33 @@ func TestLookupEndsIfEveryStoreIsLate(t *testing.T) {
 		startTime := time.Now()
 		f.requireAnswer("second")
 		require.Less(t, time.Since(startTime), 4*maxLateTime)
+	})
+}
+
+func TestNewBucketAvoidsAStoreThatWasLate(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		close(f.isLoaded)
+		f.delay.Store(int64(time.Hour))
+		f.requireAnswer("second")
+		f.delay.Store(0)
+		f.bucket = &remoteBucket{}
+		f.requireAnswer("second")
+		time.Sleep(lateStoreTimeout)
+		f.bucket = &remoteBucket{}
+		f.requireAnswer("first")
+	})
+}
+
+func TestRefusalBesideASilentStoreIsFinal(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		f.bucket = &remoteBucket{}
+		f.silentCount.Store(1 << 30)
+		f.secondError.Store(&storeclient.ErrDiskFull)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := f.bucket.query(ctx, f.lease, new(lookupRound), nil)
+		require.ErrorIs(t, err, storeclient.ErrDiskFull)
 	})
 }

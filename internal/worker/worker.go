@@ -42,6 +42,7 @@ type worker struct {
 	hasNewRejection atomic.Bool
 	// reportDue asks for a report before the next heartbeat.
 	reportDue      wait.Signal
+	lateStores     lateStores
 	creditRequests creditRequests
 	// closedLedgerCount grows whenever any lease closes ledgers.
 	closedLedgerCount atomic.Uint64
