@@ -259,6 +259,8 @@ func (s *session) closeLedgers(ctx context.Context, input []chain.Ledger, horizo
 		}
 		s.setLast(anchored)
 		batch.Ledgers, batch.Snapshot = append(batch.Ledgers, closed), snapshot
+		// Batch.GetTrace ignores the trace unless closed has the meta that the prover has returned.
+		batch.Traces, s.prover.trace = append(batch.Traces, s.prover.trace), chain.Trace{}
 	}
 	return batch, nil
 }

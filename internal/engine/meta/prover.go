@@ -34,6 +34,8 @@ type Prover struct {
 	parsed    ledgermeta.Ledger
 	changes   changeSet
 	parser    *movement.Parser // nil until the first ledger
+	// trace describes the last ledger that was proven.
+	trace chain.Trace
 	// repairs is added to the hot archive batch of the next ledger.
 	repairs []bucketlist.Change
 	// refutedLiveHashes holds the hash of the live list in each state that the last call found not to match the header.
@@ -112,7 +114,7 @@ func (p *Prover) proveLedger(ledger *chain.Ledger, isTrusted bool) error {
 	}
 	p.state.close()
 	p.state, p.repairs = next, nil
-	*ledger = closed
+	*ledger, p.trace = closed, chain.Trace{Meta: closed.Meta, ApplyIndexes: p.parser.GetApplyIndexes()}
 	return nil
 }
 

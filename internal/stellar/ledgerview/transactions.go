@@ -144,10 +144,13 @@ type LedgerVisitor struct {
 }
 
 // VisitLedger is GetTransactions, VisitLedgerMeta and FillFinalEntries in one pass over the meta.
-func VisitLedger(ledger *chain.Ledger, networkID chain.Hash, visitor LedgerVisitor) error {
+// It returns chain.Trace.ApplyIndexes, or nil if the envelopes and the results do not have the pairs that it requires.
+func VisitLedger(ledger *chain.Ledger, networkID chain.Hash, visitor LedgerVisitor) (applyIndexes []int32, _ error) {
 	transactions, err := listResults(ledger.Results)
 	if err == nil {
-		err = setEnvelopes(ledger.Transactions, networkID, transactions)
+		if applyIndexes = pairEnvelopes(ledger.Transactions, networkID, transactions); applyIndexes == nil {
+			err = setEnvelopes(ledger.Transactions, networkID, transactions)
+		}
 	}
 	walker, visitedCount := metaWalker{Cursor: ledger.Meta, MetaVisitor: visitor.MetaVisitor}, 0
 	walker.visitTransaction = func(feeChanges, meta, refundChanges []byte) bool {
@@ -172,9 +175,9 @@ func VisitLedger(ledger *chain.Ledger, networkID chain.Hash, visitor LedgerVisit
 		err = fmt.Errorf("LedgerCloseMeta has %d transactions, expected %d", visitedCount, len(transactions))
 	}
 	if err != nil {
-		return fmt.Errorf("read transactions of ledger %d: %w", ledger.Sequence, err)
+		return nil, fmt.Errorf("read transactions of ledger %d: %w", ledger.Sequence, err)
 	}
-	return nil
+	return applyIndexes, nil
 }
 
 // completeTransactions sets the envelopes and meta of transactions, which are
@@ -242,4 +245,53 @@ func setEnvelopes(record []byte, networkID chain.Hash, transactions []Transactio
 		}
 	}
 	return nil
+}
+
+// pairEnvelopes is setEnvelopes for all transactions of a ledger, and returns the index of each envelope's result.
+// It returns nil unless each hash has one envelope and one result, and each inner hash is that of its envelope.
+func pairEnvelopes(record []byte, networkID chain.Hash, transactions []Transaction) []int32 {
+	envelopes, err := archive.AppendEnvelopes(make([][]byte, 0, len(transactions)), record)
+	if err != nil {
+		return nil
+	}
+	if len(envelopes) != len(transactions) {
+		return nil
+	}
+	byHash := make(map[chain.Hash]int32, len(transactions))
+	for index := range transactions {
+		byHash[transactions[index].Hash] = int32(index)
+	}
+	applyIndexes := make([]int32, len(envelopes))
+	for setIndex, envelope := range envelopes {
+		hash, err := archive.ComputeTransactionHash(networkID, envelope)
+		if err != nil {
+			return nil
+		}
+		index, isFound := byHash[hash]
+		if !isFound {
+			return nil
+		}
+		transaction := &transactions[index]
+		if transaction.Envelope != nil {
+			return nil
+		}
+		if transaction.Envelope = envelope; !transaction.hasMatchingInnerHash(networkID) {
+			return nil
+		}
+		applyIndexes[setIndex] = index
+	}
+	return applyIndexes
+}
+
+// hasMatchingInnerHash reports whether Result has no inner result, or that of the transaction within Envelope.
+func (t *Transaction) hasMatchingInnerHash(networkID chain.Hash) bool {
+	if !hasInnerResult(xdr.TransactionResultView(t.Result).MustResult().MustCode()) { // walkResults has parsed Result
+		return true
+	}
+	inner, err := xdr.Try(func() []byte { return xdr.TransactionEnvelopeView(t.Envelope).MustFeeBump().MustTx().MustInnerTx() })
+	if err != nil {
+		return false
+	}
+	hash, err := archive.ComputeTransactionHash(networkID, inner) // innerTx is encoded like a TransactionEnvelope.
+	return err == nil && hash == t.InnerHash
 }

@@ -32,6 +32,8 @@ type summaryDecoder struct {
 	operations        []xdr.Operation
 	results           []xdr.OperationResult
 	parts             []operationParts
+
+	applyIndexes []int32 // of the last ledger
 }
 
 // operationParts is what one operation and its result point to.
@@ -81,9 +83,13 @@ func (p *Parser) VisitSummaries(ledger *chain.Ledger, finalEntries ledgerview.Fi
 			err = visit(transaction)
 		}
 	}
-	visitErr := ledgerview.VisitLedger(ledger, p.transaction.networkID, visitor)
+	applyIndexes, visitErr := ledgerview.VisitLedger(ledger, p.transaction.networkID, visitor)
+	p.summary.applyIndexes = applyIndexes
 	return cmp.Or(err, visitErr)
 }
+
+// GetApplyIndexes returns chain.Trace.ApplyIndexes of the ledger in the last call of VisitSummaries, or nil. The slice is not reused.
+func (p *Parser) GetApplyIndexes() []int32 { return p.summary.applyIndexes }
 
 // finishSummary completes the transaction whose meta p.visitor has received.
 func (p *Parser) finishSummary(stored *ledgerview.Transaction) (_ *Transaction, err error) {
