@@ -44,23 +44,66 @@ type holding struct {
 	asset  ledgerview.Asset
 }
 
-// differences holds each change of a holding in the meta less its movements, unless that is 0.
-type differences map[holding]int64
+// maxListedHoldings exceeds the number of holdings of most transactions. Searching that many is faster than hashing one.
+const maxListedHoldings = 16
 
-func (d differences) addAmount(target holding, amount int64) {
+type difference struct {
+	holding
+	amount int64
+}
+
+// differences holds each change of a holding in the meta less its movements.
+type differences struct {
+	// listed has the first maxListedHoldings holdings, and overflow has the others unless their difference is 0.
+	listed   []difference
+	overflow map[holding]int64
+}
+
+func (d *differences) reset() {
+	d.listed = d.listed[:0]
+	clear(d.overflow)
+}
+
+func (d *differences) addAmount(target holding, amount int64) {
 	if amount == 0 {
 		return
 	}
-	if sum := d[target] + amount; sum != 0 {
-		d[target] = sum
-	} else {
-		delete(d, target)
+	for index := range d.listed {
+		if current := &d.listed[index]; current.holding == target {
+			current.amount += amount
+			return
+		}
 	}
+	if len(d.listed) < maxListedHoldings {
+		d.listed = append(d.listed, difference{target, amount})
+		return
+	}
+	if d.overflow == nil {
+		d.overflow = map[holding]int64{}
+	}
+	if sum := d.overflow[target] + amount; sum != 0 {
+		d.overflow[target] = sum
+	} else {
+		delete(d.overflow, target)
+	}
+}
+
+// listNonzero returns the differences that are not 0, in any order.
+func (d *differences) listNonzero() (nonzero []difference) {
+	for index := range d.listed {
+		if d.listed[index].amount != 0 {
+			nonzero = append(nonzero, d.listed[index])
+		}
+	}
+	for target, amount := range d.overflow {
+		nonzero = append(nonzero, difference{target, amount})
+	}
+	return nonzero
 }
 
 // addSide adds one side of a movement. An issuer has no balance of its own asset.
 // A contract's is served only as it is after the ledger, and as that less its movements.
-func (d differences) addSide(current *movement.Movement, holder movement.Address, amount int64) {
+func (d *differences) addSide(current *movement.Movement, holder movement.Address, amount int64) {
 	isIssuer := holder.Kind == strkey.VersionByteAccountID && current.Asset.IsIssuedBy(holder.Key)
 	if holder.Kind != 0 && holder.Kind != strkey.VersionByteContract && !isIssuer {
 		d.addAmount(holding{newStep(current.Stage, current.OperationIndex), holder.Kind, holder.Key, current.Asset}, -amount)
@@ -68,7 +111,7 @@ func (d differences) addSide(current *movement.Movement, holder movement.Address
 }
 
 // addEntry adds the holdings of one value of a changed entry, which may be nil, with the given sign.
-func (d differences) addEntry(change *ledgerview.Change, entry []byte, sign int64) error {
+func (d *differences) addEntry(change *ledgerview.Change, entry []byte, sign int64) error {
 	if entry == nil {
 		return nil
 	}
@@ -88,7 +131,7 @@ func (d differences) addEntry(change *ledgerview.Change, entry []byte, sign int6
 	return nil
 }
 
-func (d differences) addChange(change *ledgerview.Change) error {
+func (d *differences) addChange(change *ledgerview.Change) error {
 	switch change.GetEntryType() {
 	case xdr.LedgerEntryTypeAccount, xdr.LedgerEntryTypeTrustline:
 		owner, _ := ledgerview.GetOwner(change.Key)
@@ -108,7 +151,7 @@ func (c *checker) checkBalances(transaction *movement.Transaction) error {
 	isExact := func(stage ledgerview.Stage) bool {
 		return stage == ledgerview.StageFee || c.version >= VersionWithExactBalances
 	}
-	clear(c.differences)
+	c.differences.reset()
 	for index := range transaction.Changes {
 		switch change := &transaction.Changes[index]; {
 		case ledgerview.IsBalanceKey(change.Key) && !change.HasPreviousState():
@@ -129,9 +172,9 @@ func (c *checker) checkBalances(transaction *movement.Transaction) error {
 		}
 	}
 	var messages []string
-	for target, amount := range c.differences {
+	for _, target := range c.differences.listNonzero() {
 		messages = append(messages, fmt.Sprintf("in %s, the balance of %q of %s changes by %s that the envelope and the result do not explain",
-			target.step, target.asset, movement.Address{Kind: target.kind, Key: target.holder}, movement.FormatAmount(amount)))
+			target.step, target.asset, movement.Address{Kind: target.kind, Key: target.holder}, movement.FormatAmount(target.amount)))
 	}
 	if messages != nil {
 		return errors.New(slices.Min(messages))

@@ -45,7 +45,7 @@ type checker struct {
 
 func newChecker(options Options, record []byte) *checker {
 	return &checker{
-		version: options.Version, record: record, state: options.State, differences: differences{},
+		version: options.Version, record: record, state: options.State,
 		shareLines: shareLines{creationIndexes: map[string]int{}}, newLines: newLines{unprovenIndexes: map[string]int{}},
 	}
 }
