@@ -114,6 +114,7 @@ func TestSyncEnforcesTheTokenOfTheStoreSection(t *testing.T) {
 	startCommand(t, "mirror", "add", "--data", directory, output).requireExit(t, exitSuccess)
 
 	startCommand(t, "audit", "--config", path).requireExit(t, exitSuccess)
+	pauseWorkers(t, directory) // Otherwise a pass of the scrub can have the damage repaired before the audit.
 	for _, path := range listSegmentFiles(t, directory) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -121,6 +122,16 @@ func TestSyncEnforcesTheTokenOfTheStoreSection(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	startCommand(t, "audit", "--config", path).requireExit(t, exitFailure, "ledgers 1..127")
+}
+
+// pauseWorkers stops the workers of the sync in directory until the test ends.
+func pauseWorkers(t *testing.T, directory string) {
+	for name, processID := range findChildren(directory) {
+		if strings.HasPrefix(name, "worker-") {
+			require.NoError(t, syscall.Kill(processID, syscall.SIGSTOP))
+			t.Cleanup(func() { _ = syscall.Kill(processID, syscall.SIGCONT) })
+		}
+	}
 }
 
 func TestStatusAsksTheCoordinatorsOfAConfiguration(t *testing.T) {
