@@ -113,6 +113,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Query API: encoding large replies](query-api.md)
 - [Query latency](query-latency.md)
 - [Queries during a sync](latency-during-sync.md)
+- [Queries beside a frozen zone](queries-beside-a-frozen-zone.md)
 - [Admitting queries by bytes](query-admission.md)
 - [Reading the whole cluster from one store](store-reads.md)
 - [Sharing a store's cores](store-scheduling.md)
