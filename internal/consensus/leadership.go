@@ -182,7 +182,7 @@ func (m *machine) listCandidates() []candidate {
 			candidate{Node: node, isSilent: isSilent, isWritable: m.isWritable(node), isCaughtUp: isCaughtUp[node.RaftID]},
 		)
 	}
-	for _, node := range slices.Concat(g.last.Voters, g.last.Learners) {
+	for _, node := range slices.Concat(g.last.Voters, slices.DeleteFunc(slices.Clone(g.last.Learners), m.hasNewRaftID)) {
 		if m.isActive(node) {
 			add(node, false)
 		}
@@ -230,6 +230,20 @@ func (m *machine) isActive(node Node) bool {
 		return silence < FailureTimeout
 	}
 	return !p.isDisconnected && silence < p.getTimeout()
+}
+
+// hasNewRaftID reports whether the process of node has stated another raft ID since node last answered or was added.
+// An earlier header may predate the ID of node.
+func (m *machine) hasNewRaftID(node Node) bool {
+	activeTime, isObserved := m.group.leadership.activeTimes[node.RaftID]
+	if !isObserved {
+		return false
+	}
+	p := m.peers[node.ProcessID]
+	if p == nil {
+		return false
+	}
+	return p.header.Incarnation.RaftID != node.RaftID && p.heardTime.After(activeTime)
 }
 
 // checkAdmission returns why the raft leader gives p no node, apart from a name in use.

@@ -203,6 +203,16 @@ func TestColdStartWaitsOnlyForRecentlyPresentCoordinators(t *testing.T) {
 	})
 }
 
+// A seal that arrives too late for its round gives a process a raft ID that the new leader has not heard.
+func TestLearnerWithANewRaftIDJoinsBeforeTheFailureTimeout(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForVoters("c2", "store s0", "store s1", "store s2")
+		learner := c.hosts["c2"].Member
+		learner.handleEvent(func(time.Time) { learner.machine.replaceIncarnation(ballot{}) })
+		c.waitForQuorum(2*protocol.HeartbeatInterval, "c2")
+	})
+}
+
 func TestTermMovesToAnotherCoordinator(t *testing.T) {
 	timeouts := map[string]time.Duration{"kill": 100 * time.Millisecond, "partition": 2 * time.Second, "deaf": 2 * time.Second}
 	for fault, timeout := range timeouts {
