@@ -64,9 +64,12 @@ type server struct {
 	requestGate requestGate
 }
 
-func openServer(ctx context.Context, options Options, directory *nodestate.Directory, leader *transport.LeaderClient) (*server, error) {
+func openServer(
+	ctx context.Context, options Options, watchdog *vfs.Watchdog, directory *nodestate.Directory, leader *transport.LeaderClient,
+) (*server, error) {
 	s := &server{
-		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
+		watchdog: watchdog,
+		options:  options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
 		directory: directory, initial: directory.GetSnapshot(), segments: segmentstore.NewFuture(options.Name),
 		wakeSession: wait.NewSignal(), copies: newCopyQueue(), credits: credit.NewPool(machine.GetCoreCount()),
 	}
@@ -148,6 +151,7 @@ func (s *server) createServers(leader *transport.LeaderClient) {
 		Context: s.ctx, Logger: s.logger, Address: options.Address,
 		FS: options.FS, Directory: options.Directory, CacheBytes: options.BucketCacheBytes,
 		Segments: s.segments, Reader: s.reader, Client: s.client, Credits: s.credits,
+		GetBlockage:  s.watchdog.GetBlockage,
 		ReportDamage: s.problems.reportDiskError, HandlePutError: s.handlePutError, CountQuery: s.metrics.bucketQueries.Inc,
 	})
 	s.clones = cloneserver.New(s.ctx, cloneserver.Options{

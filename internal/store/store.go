@@ -107,11 +107,10 @@ func run(ctx context.Context, options Options) error {
 	defer leader.Close()
 
 	group, ctx := errgroup.WithContext(ctx)
-	s, err := openServer(ctx, options, directory, leader)
+	s, err := openServer(ctx, options, watchdog, directory, leader)
 	if err != nil {
 		return err
 	}
-	s.watchdog = watchdog
 	watchdog.SetTimeout(diskTimeout, s.reader.HasPeers) // The only store has none that could take its uploads.
 	defer s.close()
 	group.Go(func() error { return s.serveInternalPort(ctx) })

@@ -13,7 +13,8 @@ import (
 )
 
 // A full mirror divides its bandwidth by connection, and the workers have far more of those than the loads that they all wait for.
-// So a preparation whose input takes longer than maxPreparationWait pauses for a multiple of the excess. See journal/first-loads-at-scale.md.
+// So a preparation whose input takes longer than maxPreparationWait pauses for a multiple of the excess.
+// See journal/first-loads-at-scale.md.
 const (
 	maxPreparationWait       = 2 * protocol.HeartbeatInterval
 	preparationBackoffFactor = 4

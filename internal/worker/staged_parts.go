@@ -25,7 +25,8 @@ const stagingDelay = 2 * protocol.HeartbeatInterval
 var errNoInputs = errors.New("no smaller buckets can answer for the bucket")
 
 // stagedPart is a deep bucket that answers lookups. A large snap takes a store half a minute to load, or
-// minutes on a slow one. Until then, and while it moves to another store, its inputs answer for it: they hold the same changes, and load four times as fast.
+// minutes on a slow one. Until then, and while it moves to another store, its inputs answer for it:
+// they hold the same changes, and load four times as fast.
 type stagedPart struct {
 	deeplevels.Part
 	source *deepSource
@@ -51,7 +52,8 @@ func (d *deepSource) startParts(listed []deeplevels.Part) stagedParts {
 			defer close(started.loaded)
 			startTime := time.Now()
 			started.loadErr = started.bucket.loadAtStore(d.getLease(), false)
-			slog.Debug("deep bucket ready", "hash", part.Hash, "bucket_level", part.Level, "duration", time.Since(startTime), "error", started.loadErr)
+			slog.Debug("deep bucket ready", "hash", part.Hash, "bucket_level", part.Level, "duration", time.Since(startTime),
+				"error", started.loadErr)
 		})
 	}
 	return parts

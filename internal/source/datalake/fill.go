@@ -86,7 +86,8 @@ func (s *Source) fillUnlessSlow(
 }
 
 // findFasterMember returns a much faster source with the batches of served, or else served. One request may go to a slow source by chance
-// or after a failure, but that must not send the rest of its checkpoint there. avoidsGaps is for a fetch that must have no further change of source.
+// or after a failure, but that must not send the rest of its checkpoint there.
+// avoidsGaps is for a fetch that must have no further change of source.
 func (s *Source) findFasterMember(served *member, avoidsGaps bool) *member {
 	members := *s.members.Load()
 	name := s.pool.FindFasterObjectMirror(served.name, func(name string) bool {

@@ -64,8 +64,8 @@ func (c *Cache) GetLoadRate() int64 {
 
 type entryKey struct{}
 
-// BeginWait tells the cache that the fetch that has ctx waits for other loads until end is called, so that it is not raced for its lack of progress.
-// A load with UrgencyState is raced anyway, since one slow input would keep every later chunk waiting.
+// BeginWait tells the cache that the fetch that has ctx waits for other loads until end is called, so that it
+// is not raced for its lack of progress. A load with UrgencyState is raced anyway, since every later chunk would wait for one slow input.
 func BeginWait(ctx context.Context) (end func()) {
 	if loading, isFetch := ctx.Value(entryKey{}).(*entry); isFetch && loading.getUrgency() != UrgencyState {
 		return loading.beginWait()

@@ -95,7 +95,7 @@ func (e *entry) getUrgency() Urgency { return Urgency((classState - e.getClass()
 
 func (e *entry) isUrgent() bool { return e.getClass() == classState || e.getClass() == classScan }
 
-// acquireStream reports whether the next block of the load has a stream slot. It waits for a short time at most, so that the source sees no stall.
+// acquireStream reports whether the next block of the load has a stream slot. It waits only briefly, so that the source sees no stall.
 func (e *entry) acquireStream() bool {
 	if mustYield := !e.isUninterruptible.Load() && e.activity.isBusyAbove(e.getClass()); mustYield {
 		time.Sleep(streamIdleTimeout)

@@ -111,7 +111,9 @@ func TestUninterruptibleLoadYieldsToNoOther(t *testing.T) {
 
 func TestRivalTakesAQueuedLoadOnlyIfItIsUrgent(t *testing.T) {
 	for urgency, expectedError := range map[bucketcache.Urgency]error{
-		bucketcache.UrgencyState: bucketcache.ErrRivalLoaded, bucketcache.UrgencyScan: bucketcache.ErrRivalLoaded, bucketcache.UrgencyBackground: nil,
+		bucketcache.UrgencyState:      bucketcache.ErrRivalLoaded,
+		bucketcache.UrgencyScan:       bucketcache.ErrRivalLoaded,
+		bucketcache.UrgencyBackground: nil,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			local, other := newFixture(t, 1<<20), newFixture(t, 1<<20)

@@ -2,6 +2,7 @@ package bucketserver
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,14 +10,17 @@ import (
 	"strconv"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/storehttp"
+	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
@@ -48,7 +52,8 @@ func (s *Server) useBucket(
 	keepAlive := storehttp.StartKeepAlive(response) // The cache abandons a fetch that stalls.
 	defer keepAlive.Stop()
 	var isLoaded bool
-	ctx := bucketcache.WithRank(request.Context(), parseRank(request))
+	ctx, stopWatching := s.watchDisk(bucketcache.WithRank(request.Context(), parseRank(request)))
+	defer stopWatching()
 	err := s.Cache.UseOrRace(ctx, hash, fetch, rival, func(bucket *bucketlist.ServedBucket) error {
 		keepAlive.Stop()
 		isLoaded = true
@@ -57,8 +62,8 @@ func (s *Server) useBucket(
 	switch {
 	case isLoaded, s.options.Context.Err() != nil:
 		return err
-	case errors.Is(err, errNoSettings), errors.Is(err, bucketcache.ErrRivalLoaded): // They say nothing about the bucket.
-		return err
+	case errors.Is(err, errNoSettings), errors.Is(err, bucketcache.ErrRivalLoaded), errors.Is(err, vfs.ErrBlocked):
+		return err // They say nothing about the bucket.
 	case errors.Is(err, bucketcache.ErrNoSpace):
 		return fmt.Errorf("bucket %s: %w: %w", hash, storeclient.ErrDiskFull, err)
 	case errors.Is(err, bucketcache.ErrStalled) || mirror.IsTransientFailure(err):
@@ -66,6 +71,19 @@ func (s *Server) useBucket(
 	}
 	// The worker asks the mirrors itself, and reports their answers.
 	return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)
+}
+
+// watchDisk returns a context that ends while the disk is blocked. No load can end then, and keep-alives would hide that from the worker.
+func (s *Server) watchDisk(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go wait.Retry(ctx, wait.Constant(protocol.HeartbeatInterval), func() bool {
+		_, blockage := s.options.GetBlockage()
+		if blockage != nil {
+			cancel(blockage)
+		}
+		return blockage != nil
+	})
+	return ctx, func() { cancel(nil) }
 }
 
 // handleBucket supplies a whole bucket. One that a segment has does not enter the cache.

@@ -54,7 +54,9 @@ func (s *Server) readOwnObject(ctx context.Context, segments *segmentstore.Store
 // newFetchWithMerge is newBucketFetch for a bucket that is committed at commitCheckpoint. With 0 it is not merged.
 func (s *Server) newFetchWithMerge(request *http.Request, commitCheckpoint chain.Sequence) bucketlist.FetchFunc {
 	parameters := request.URL.Query()
-	route := storeclient.BucketRoute{PeerAddress: parameters.Get(storeclient.PeerParameter), AvoidedAddress: parameters.Get(storeclient.AvoidedParameter)}
+	route := storeclient.BucketRoute{
+		PeerAddress: parameters.Get(storeclient.PeerParameter), AvoidedAddress: parameters.Get(storeclient.AvoidedParameter),
+	}
 	isUnproven := parameters.Has(storeclient.UnprovenParameter)
 	return func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		consumer := &bucketConsumer{ctx: ctx, hash: hash, consume: consume}
@@ -85,7 +87,8 @@ func (s *Server) newFetchWithMerge(request *http.Request, commitCheckpoint chain
 	}
 }
 
-// fetchFromStores tries this store's object, the cache of the route's peer, and then the segments. Unless isFinal, none has supplied the bucket.
+// fetchFromStores tries this store's object, the cache of the route's peer, and then the segments.
+// Unless isFinal, none has supplied the bucket.
 func (s *Server) fetchFromStores(
 	ctx context.Context, hash chain.Hash, route storeclient.BucketRoute, consumer *bucketConsumer,
 ) (isFinal bool, _ error) {
@@ -95,7 +98,8 @@ func (s *Server) fetchFromStores(
 		}
 	}
 	if route.PeerAddress != "" && route.PeerAddress != route.AvoidedAddress {
-		err := s.options.Client.FetchBucket(ctx, []storeclient.BucketRoute{{Address: route.PeerAddress}}, hash, storeclient.ScopeCache, consumer.consumeFile)
+		peer := []storeclient.BucketRoute{{Address: route.PeerAddress}}
+		err := s.options.Client.FetchBucket(ctx, peer, hash, storeclient.ScopeCache, consumer.consumeFile)
 		if consumer.isFinal(err) {
 			return true, err
 		}

@@ -46,6 +46,8 @@ type Options struct {
 	Client   *storeclient.Client
 	Credits  *credit.Pool
 
+	// GetBlockage is that of the store's vfs.Watchdog.
+	GetBlockage func() (since time.Time, err error)
 	// ReportDamage receives the errors of damaged files of the cache.
 	ReportDamage func(error)
 	// HandlePutError receives the result of each write of an object, and returns it.

@@ -23,7 +23,7 @@ func ListBucketRoutes(stores []protocol.StoreInfo, key uint64) (routes []BucketR
 
 func isConnected(store protocol.StoreInfo) bool { return store.Connected || store.Writable }
 
-// isSameZone takes the absent stores without a zone for one zone, since a new leader does not list the zones of the stores that it has lost.
+// isSameZone takes the absent stores without a zone for one zone, since a new leader does not list the zones of such stores.
 func isSameZone(a, b protocol.StoreInfo) bool {
 	if a.Zone != "" || b.Zone != "" {
 		return a.Zone == b.Zone
@@ -31,7 +31,8 @@ func isSameZone(a, b protocol.StoreInfo) bool {
 	return a.Name == b.Name || !isConnected(a) && !isConnected(b)
 }
 
-// rankBucketStores returns all stores: the first for key, those of the other zones, and the rest. The other zones' stores take turns to be second.
+// rankBucketStores returns all stores: the first for key, those of the other zones, and the rest.
+// The other zones' stores take turns to be second.
 func rankBucketStores(stores []protocol.StoreInfo, key uint64) []protocol.StoreInfo {
 	if len(stores) == 0 {
 		return nil
