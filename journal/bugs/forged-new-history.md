@@ -21,7 +21,7 @@ with valid checksums and false hashes, and the leader changes the content genera
 
 By reading, two equal false replicas would also have restored each other for good, since a copy between stores is not proven at once. So the store that finds one has every store check that range, before it removes its own.
 
-Still open: the report is lost if the store has no leader then, or the leader fails before its commit. Caches may then keep the false ledger until a restart. And a forged full segment is served until the scrub reaches it, which `limits/k47_forged_new_history_is_stitched.py` shows. The scrub does not rebuild the index run, and no hash of the network covers all of the meta.
+Still open: the report is lost if the store has no leader then, or the leader fails before its commit. Caches may then keep the false ledger until a restart, as `limits/forged_history_is_refuted_without_leader.py` shows. And a forged full segment is served until the scrub reaches it, which `limits/k47_forged_new_history_is_stitched.py` shows. The scrub does not rebuild the index run, and no hash of the network covers all of the meta.
 
 ## Test
 
