@@ -177,3 +177,4 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [An independent check of hedges, bucket holders, lakes as sources and replaced tests](load-and-source-check.md)
 - [The final check of the promises](final-check.md)
 - [Checks of the fixes of lost data and wrong answers](check-of-the-answer-fixes.md)
+- [An independent check of the tests and fixes after ec101222](check-of-the-speed-round.md)

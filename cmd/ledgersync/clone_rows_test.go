@@ -169,6 +169,14 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 			startCommand(t, "scan", upgraded.url+"/archive", trustedHashes).requireExit(t, exitSuccess)
 		})
 	}
+	t.Run("a false deep merge without proof marks", func(t *testing.T) { // Replay and the background proof run in any order.
+		directory, _ := prepareUnprovenNode(t, source, func(levels *archive.Levels) { levels[4].Next.Output = levels[0].Curr })
+		upgraded := startNodeIn(t, directory, "", "--mirror", source.ArchiveDirectory, trustedHashes)
+		upgraded.waitForLedger(t, 1023)
+		requireTrueStateFile(t, source.ArchiveDirectory, upgraded.url, 767)
+		requireTrueStateFile(t, source.ArchiveDirectory, upgraded.url, 703)
+		startCommand(t, "scan", upgraded.url+"/archive", trustedHashes).requireExit(t, exitSuccess)
+	})
 }
 
 // writeMergeProofMarks records the state files of checkpoints, which are in the last segment of storeDirectory, as proven.

@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // startTipServer returns the URL of an endpoint that states passphrase and the value of latest.
@@ -34,6 +35,22 @@ func (n *testNode) waitForTarget(expected chain.Sequence) {
 		return status.Target == expected && !slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
 			return problem.Party == protocol.PartyTrust
 		})
+	})
+}
+
+func TestWatermarkReplyStatesTheTip(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const tip = 560
+		n, stores := newTestNode(t, 1)
+		upload(listReceipts(0, testSegmentCount-1), stores...)
+		n.waitForWatermark(511)
+		url, _ := n.startTipServer(testIdentity.Passphrase, newTrueAnchor(tip))
+		n.setNetwork(url)
+		n.waitForStatus("the target is the tip", func(status *protocol.Status) bool { return status.Target == tip })
+		reply, err := transport.CallLeader[protocol.Empty, protocol.WatermarkReply](
+			t.Context(), n.client, protocol.GetWatermarkProcedure, &protocol.Empty{})
+		require.NoError(t, err)
+		require.EqualValues(t, tip, reply.Tip)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/wire/protocol"
@@ -48,6 +49,31 @@ func TestSegmentThatMovesDuringACheckIsCheckedAtItsNewStore(t *testing.T) {
 		result := <-results
 		require.Empty(t, result.Problems)
 		require.ElementsMatch(t, []string{stores[1].Name, stores[2].Name}, listCheckedStores(result))
+	})
+}
+
+func TestShortSegmentThatIsReplacedDuringACheckIsCheckedInItsReplacement(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		source, full := newChain(t, 1), segmentSize.Range(0)
+		short, stores := chain.Range{First: full.First, Last: 10}, newCluster(t).startStores(3)
+		stores[0].uploadRanges(source, short)
+		stores[1].uploadRanges(source, short)
+		releaseReads := blockSegmentReads(stores[1])
+		defer releaseReads()
+		results := make(chan reader.CheckResult, 1)
+		go func() { results <- stores[0].reader.CheckSegments(t.Context(), short) }()
+		time.Sleep(protocol.HeartbeatInterval) // The other stores have replied.
+		stores[0].uploadRanges(source, full)
+		stores[0].send(newDeleteCommand(t, source, short))
+		stores[0].waitForSegments(full)
+		releaseReads()
+		result := <-results
+		require.Empty(t, result.Problems)
+		actual := map[string]chain.Range{}
+		for _, check := range result.Segments {
+			actual[check.Store] = check.Range
+		}
+		require.Equal(t, map[string]chain.Range{stores[0].Name: full, stores[1].Name: short}, actual)
 	})
 }
 

@@ -200,7 +200,7 @@ func listUnrefutedOutputs(t *testing.T, directory string, checkpoint chain.Seque
 		require.False(t, isExact, "level %d without entry %d", index, recordIndex)
 		outputs = append(outputs, next.Output)
 	}
-	require.NotEmpty(t, outputs, "expected a chain with an entry of level %d that is superseded after its merge began", index)
+	require.Equal(t, index > 1, len(outputs) > 0, "whether level %d has an entry that is superseded after its merge began", index)
 	return outputs
 }
 
@@ -209,6 +209,7 @@ func TestFalseOutputThatNoBucketRefutesIsListed(t *testing.T) {
 	const checkpoint = 703
 	directory := generateArchive(t, checkpoint+chain.CheckpointLedgers, scenario.Upgrade{0, 9})
 	path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)
+	require.Empty(t, listUnrefutedOutputs(t, directory, checkpoint, 1))
 	forgeries := map[int]chain.Hash{}
 	for _, index := range []int{2, 3} {
 		forgeries[index] = listUnrefutedOutputs(t, directory, checkpoint, index)[0]
