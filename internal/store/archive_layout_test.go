@@ -14,6 +14,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/wire/storeclient"
 )
@@ -46,7 +47,11 @@ func newObjectCluster(t *testing.T, statedBytes int64) *objectCluster {
 	for id, object := range objects {
 		c.id, c.segment, c.object, c.gzipBucket = id, file, object, gzipBucket.Bytes()
 	}
-	c.stores = c.startStores(3)
+	c.stores = c.startStoresWith(3, func(name string) store.Options {
+		options := newMemoryOptions(name)
+		options.Directory = t.TempDir() // The bucket cache is always on the real disk, and a store deletes the one in its directory.
+		return options
+	})
 	c.watermark.Store(63)
 	return c
 }

@@ -372,9 +372,14 @@ func (c *testCluster) startStore(options store.Options) *testStore {
 }
 
 // startStores starts stores that know each other.
-func (c *testCluster) startStores(count int) (stores []*testStore) {
+func (c *testCluster) startStores(count int) []*testStore {
+	return c.startStoresWith(count, newMemoryOptions)
+}
+
+// startStoresWith is startStores with the options that newOptions returns for each name.
+func (c *testCluster) startStoresWith(count int, newOptions func(name string) store.Options) (stores []*testStore) {
 	for i := range count {
-		stores = append(stores, c.startStore(newMemoryOptions(fmt.Sprint("store-", i))))
+		stores = append(stores, c.startStore(newOptions(fmt.Sprint("store-", i))))
 	}
 	c.commit(func(record *protocol.Record) {
 		for _, s := range stores {
