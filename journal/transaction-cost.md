@@ -159,3 +159,45 @@ The largest remaining gains are projected, and the first two need code that the 
 | Square roots and point additions with AVX-512 IFMA, which needs assembly | About 10% |
 | An inflater that loads 64 bits at a time, like the one that [was removed](deflate.md) | Up to half of 14% on `large-state`, and of 4% on `public` |
 | Merging a snapshot's deep `curr` from buckets that other local workers load, instead of fetching it | About 7% on `large-state`, but the loads would wait for each other |
+
+## Winning back the cost of the stricter checks
+
+One machine must not use more CPU time on `mainnet.json` than the release c11488c6. The chain for profiles was `mainnet.json` cut to 30,000 ledgers and 300,000 accounts, with seed 7741, three workers,
+three stores and no faults. The builds ran side by side on five cores of a loaded machine, and all gave one content digest.
+
+The workers of 1be2039a used 59.7 core-seconds against the release's 58.7, once. Cells are `perf` samples, of about 21,000 in all roles. The first two columns are one pair of runs, and the last two another.
+
+| Function | c11488c6 | 1be2039a | With the prover's pairs | And holdings in a slice |
+|---|---|---|---|---|
+| `effects.Check` | 1,175 | 1,388 | 1,298 | 1,260 |
+| Of that, `checkBalances` | 147 | 175 | 152 | 109 |
+| The index builder's `AddAndVisitLedger` | 1,300 | 1,462 | 1,336 | 1,357 |
+| The encoder's `matchEnvelopes` | 132 | 141 | 0 | 2 |
+| `decompressPoint`, which nothing changed | 919 | 898 | 840 | 878 |
+
+So the new checks of steps cost about 1% and the index's new rules 0.8%. The checks are flat: none of their parts exceeds 0.2%.
+
+| Option | Workers' core-seconds in three rounds | Kept |
+|---|---|---|
+| 1be2039a | 62.1, 63.2, 63.4 | |
+| The prover passes its pairs of envelopes and results in `chain.Trace`, so a lake's transaction is hashed once instead of three times | 60.4, 61.6, 61.5 | Yes. The totals give 2.7%, but the samples explain only about 1% |
+| A profile-guided build, from 19 workers and 3 stores of a sync on 175 workers | 61.9, 66.0, 63.5 | No. This is the fourth such result. The first build took 98 core-seconds; its cost in `.ci/run` was not measured |
+| A transaction's first 16 holdings are in a slice instead of a map | 57.2 against 57.3, once | Yes. The samples give 0.2%, which the totals cannot show |
+
+Not tried: the SDK's validation of a lake's meta is 1.5% of all samples, and the runtime's monitor thread 2.3%.
+
+### The whole chain
+
+An otherwise idle virtual machine with 32 cores, alternating, without a warm-up. Both commits generated the same 19 GB of files, and every run gave the same digest at ledger 399,999.
+Cells are seconds to synced / core-seconds, in the order of the runs. In parentheses are the seconds for which the cores waited for the host.
+
+```sh
+ledgersync sim run --scenario scenarios/mainnet.json --chain chain --stores 3 --no-data-check --clean-run=false --follow-ledgers 1
+```
+
+| Commit | Runs | Medians |
+|---|---|---|
+| c11488c6 | 49.1 / 1,337 (15); 60.1 / 1,504 (78); 46.2 / 1,228 (1) | 49.1 / 1,337 |
+| 29f06dea, with both changes | 51.1 / 1,416 (43); 56.2 / 1,437 (39); 51.1 / 1,240 (13) | 51.1 / 1,416 |
+
+The medians are 1.04 and 1.06 times the release's, and inside its range. The core-seconds follow the wait for the host, so these runs show neither that the requirement is met nor that it is missed.
