@@ -1,7 +1,7 @@
 # An independent check of the tests and fixes after ec101222
 
-A model that wrote none of these changes read every changed test from ec101222 to 1be2039a, and tried the fixes on the real programs.
-No scenario, checker, script or file of `.ci` was changed. One script was added, and five left `open.txt`.
+A model that wrote none of these changes read every changed test from ec101222 to 142f4064, and tried the fixes of 1be2039a on the real programs.
+No scenario, checker, script or file of `.ci` was changed. Scripts were only added, and the five that left `open.txt` pass.
 
 ## Changed tests
 
@@ -20,6 +20,8 @@ No scenario, checker, script or file of `.ci` was changed. One script was added,
 | `TestHistoryRequestsStayWithinTheBudgetWhenLedgersExceedTheirEstimate` | 47d27ac8 | Equal. It only stopped running beside other tests; its 32 clients, budget and timeout stay |
 | `TestPackedBlockKeepsAnyEntries`, `BenchmarkBuildRecordedRun`, the tests of ranks, races and revocations, `TestInputsAnswerUntilTheirSnapIsLoaded`, the sizing model | | Equal. They follow new signatures, or have moved |
 | The tests of a lease's result | 3de3e37a | Stricter: they also require the party |
+| `TestSyncEnforcesTheTokenOfTheStoreSection` | 1f519b70 | Equal. The paused workers keep the damage that `audit` must report |
+| The fixture of the stores' object tests | 4725e255 | Equal. Each store has its own directory, and no assertion changed |
 
 ## The fixes on the real programs
 
@@ -27,7 +29,7 @@ No scenario, checker, script or file of `.ci` was changed. One script was added,
 |---|---|---|
 | `verify` | 555 runs on a following node of four stores: a drain, an addition, a paused and a dead store, a new leader, lowered `replicas` | No false damage. Two flipped bits and two deleted files were found |
 | Lag from the tip | 1,300 samples of `/readyz` and `/v1/watermark` for each engine | The default engine was always ready, without a warning. `none` was never ready far behind the tip |
-| `scan` | 93 forgeries within the range: the first, last and root state file, and two in a row. Nine true chains, a node's `/archive`, and the four reference archives | Every forgery was listed, and every true archive passed |
+| `scan` | 93 forgeries within the range: the first, last and root state file, and two in a row. Nine true chains, a node's `/archive`, and the four reference archives | Every forgery made it exit 1, and every true archive passed |
 | A lease's party | A full, read-only and damaged worker disk, and failing reads, writes, opens and renames | Always `local_disk` |
 | Proofs in the scrub | Each engine, with its clones, restores and upgrades from c11488c6. Objects, reference archives, read errors, and restarts during the proofs | No true segment was quarantined |
 | Reads beside absent stores | The recorded load, with pauses and cuts: five stores with two replicas, six with one, and ten with index shards | No wrong or incomplete answer |
