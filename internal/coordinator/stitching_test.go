@@ -129,6 +129,21 @@ func TestSegmentsOfAnotherChainAreNoReplicas(t *testing.T) {
 	}
 }
 
+func TestRepeatedReportOfARefutedSegmentChangesTheGenerationOnce(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		upload(listReceipts(0, 2), stores...)
+		n.waitForWatermark(191)
+		for range 2 {
+			stores[0].update(func() { stores[0].pending.MinContentGeneration = 1 })
+			time.Sleep(quietDuration)
+			if generation := stores[0].getRecord().ContentGeneration; generation != 2 {
+				t.Fatalf("content generation: expected 2, actual %d", generation)
+			}
+		}
+	})
+}
+
 func TestDigestsOfAnotherNodeAreReplaced(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, stores := newTestNode(t, 1)

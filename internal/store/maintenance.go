@@ -37,6 +37,7 @@ func (s *server) startMaintenance() {
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchFinalCondition(s.ctx) })
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.reader.ProbePeers(s.ctx) })
+	s.startPeriodic(flushInterval, s.reportRefutations)
 	s.startMigrations()
 	s.background.Go(func() { s.reader.MaintainShard(s.ctx, s.logger) })
 	// A pass over the segments may take hours, so the cheap checks do not wait for it.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/nodestate"
@@ -59,6 +60,8 @@ type server struct {
 
 	// wakeSession makes the session send a report at once.
 	wakeSession wait.Signal
+	// minContentGeneration is that of protocol.StoreReport.
+	minContentGeneration atomic.Uint64
 	// background is the goroutines that commands start.
 	background  sync.WaitGroup
 	requestGate requestGate

@@ -130,6 +130,7 @@ func (s *session) sendInventoryPrefix(request protocol.InventoryRequest, send fu
 func (s *session) addCondition(report *protocol.StoreReport) {
 	report.Prepared = chain.Sequence(s.prepared.Swap(0))
 	report.DigestCount, report.DigestChecksum = s.digests.GetChecksum()
+	report.MinContentGeneration = s.minContentGeneration.Load()
 	report.Waits = s.metrics.waits.getWaits()
 	report.Problems = s.problems.getRecent()
 	report.Conflicts = s.problems.takeConflicts()

@@ -21,12 +21,18 @@ with valid checksums and false hashes, and the leader changes the content genera
 
 By reading, two equal false replicas would also have restored each other for good, since a copy between stores is not proven at once. So the store that finds one has every store check that range, before it removes its own.
 
-Still open: the report is lost if the store has no leader then, or the leader fails before its commit. Caches may then keep the false ledger until a restart, as `limits/forged_history_is_refuted_without_leader.py` shows. And a forged full segment is served until the scrub reaches it, which `limits/k47_forged_new_history_is_stitched.py` shows. The scrub does not rebuild the index run, and no hash of the network covers all of the meta.
+That report was at first one flag on the removal, so it was lost if the store had no leader then, or the leader failed before its commit. A model that checked the round's tests showed this on the real programs.
+The store now writes the empty file `refuted` before it moves the segment, reads the record linearizably, and asks in every report for a generation above the one it read. It deletes the file once it sees that commit.
+A repeated report changes nothing, and stores that read the same generation share one change. Two simpler designs were rejected by reading. A flag in each inventory has no end.
+And the store's own record may lag, so a generation that it sees later may be one under which peers have cached the false ledger.
+
+Still open: caches keep the false ledger until a leader commits. The report is lost if the store cannot write that file, or loses its disk, and also restarts before the commit. And a forged full segment is served until the scrub reaches it, which `limits/k47_forged_new_history_is_stitched.py` shows. The scrub does not rebuild the index run, and no hash of the network covers all of the meta.
 
 ## Test
 
-`limits/forged_new_history_outlasts_scrub.py`, `TestGenerationChangesAfterAStoreRemovesAFalseSegment`, `TestSegmentWithABadChecksumIsNotFalse`, `TestShortUploadMustHaveItsStatedHashes`, `TestForgedSegmentIsQuarantinedAfterTheSync`, `TestSegmentWithAForgedObjectIsQuarantinedAfterTheSync` and `TestProofOfASegmentOutlastsARestart`.
+`limits/forged_new_history_outlasts_scrub.py`, `limits/forged_history_is_refuted_without_leader.py`, `TestRefutedSegmentIsReportedUntilTheGenerationChanges`, `TestGenerationBeforeARefutationDoesNotAcknowledgeIt`, `TestRepeatedReportOfARefutedSegmentChangesTheGenerationOnce`, `TestGenerationChangesAfterAStoreRemovesAFalseSegment`, `TestSegmentWithABadChecksumIsNotFalse`, `TestShortUploadMustHaveItsStatedHashes`, `TestForgedSegmentIsQuarantinedAfterTheSync`, `TestSegmentWithAForgedObjectIsQuarantinedAfterTheSync` and `TestProofOfASegmentOutlastsARestart`.
 
 ## Cost
 
 Half a core of each store after a sync, a copy or an upgrade, for 20 µs a transaction. A live ledger takes a projected 15 µs longer for each transaction.
+A store that restarts between the commit and its deletion of `refuted` causes one more generation.

@@ -33,7 +33,7 @@ func (p *Prefix) ApplyChanges(
 		receipt := change.Receipt
 		if receipt == nil {
 			p.Table.RemoveCopy(store, change.Removed)
-			p.Revocations.removeCopy(store, change.Removed, change.WasFalse)
+			p.Revocations.removeCopy(store, change.Removed)
 			continue
 		}
 		switch index := p.Size.Index(receipt.Range.First); {

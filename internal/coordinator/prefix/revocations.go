@@ -14,6 +14,8 @@ type Revocations struct {
 	pending map[revokedCopy]struct{}
 	// hasNew is true if one was added since the generation last changed.
 	hasNew bool
+	// minGeneration is the highest that a store has asked for.
+	minGeneration uint64
 }
 
 type revokedCopy struct {
@@ -29,9 +31,12 @@ func (r *Revocations) addCopy(store *inventory.Store, ledgers chain.Range) {
 	r.hasNew = true
 }
 
-// removeCopy follows a store's removal of a segment. wasFalse is that of protocol.SegmentChange.
-func (r *Revocations) removeCopy(store *inventory.Store, ledgers chain.Range, wasFalse bool) {
-	r.hasNew = r.hasNew || wasFalse
+// RequireGeneration applies protocol.StoreReport.MinContentGeneration.
+func (r *Revocations) RequireGeneration(minGeneration uint64) {
+	r.minGeneration = max(r.minGeneration, minGeneration)
+}
+
+func (r *Revocations) removeCopy(store *inventory.Store, ledgers chain.Range) {
 	delete(r.pending, revokedCopy{store, ledgers})
 }
 
@@ -44,7 +49,8 @@ func (r *Revocations) RemoveStore(store *inventory.Store) {
 // a removal is pending, so that it changes again afterwards, even under a later leader.
 func (r *Revocations) PlanGeneration(committed uint64) uint64 {
 	parity := uint64(min(len(r.pending), 1))
-	if !r.hasNew && committed%2 == parity {
+	isCurrent := !r.hasNew && committed >= r.minGeneration && committed%2 == parity
+	if isCurrent {
 		return 0
 	}
 	r.hasNew = false

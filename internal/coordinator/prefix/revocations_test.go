@@ -16,7 +16,7 @@ func TestGenerationChangesAfterEveryRevokedSegmentIsRemoved(t *testing.T) {
 	revocations.addCopy(store, first)
 	revocations.addCopy(store, second)
 	require.EqualValues(t, 1, revocations.PlanGeneration(0))
-	revocations.removeCopy(store, first, false)
+	revocations.removeCopy(store, first)
 	require.Zero(t, revocations.PlanGeneration(1), "one removal is pending")
 	require.EqualValues(t, 2, new(Revocations).PlanGeneration(1), "a later leader")
 	revocations.RemoveStore(store)
@@ -24,16 +24,17 @@ func TestGenerationChangesAfterEveryRevokedSegmentIsRemoved(t *testing.T) {
 	require.Zero(t, revocations.PlanGeneration(2))
 
 	revocations.addCopy(store, first)
-	revocations.removeCopy(store, first, false)
+	revocations.removeCopy(store, first)
 	require.EqualValues(t, 4, revocations.PlanGeneration(2), "a removal before the first commit")
 }
 
 func TestGenerationChangesAfterAStoreRemovesAFalseSegment(t *testing.T) {
 	var revocations Revocations
-	store, ledgers := new(inventory.Store), chain.Range{First: 1, Last: 63}
-	revocations.removeCopy(store, ledgers, false)
+	revocations.RequireGeneration(0)
 	require.Zero(t, revocations.PlanGeneration(0))
-	revocations.removeCopy(store, ledgers, true)
+	revocations.RequireGeneration(1)
+	revocations.RequireGeneration(0)
 	require.EqualValues(t, 2, revocations.PlanGeneration(0))
-	require.Zero(t, revocations.PlanGeneration(2))
+	revocations.RequireGeneration(1)
+	require.Zero(t, revocations.PlanGeneration(2), "a repeated report")
 }

@@ -166,6 +166,10 @@ func (s *Session) ApplyReport(now time.Time, report *protocol.StoreReport) {
 	store.HasFailingDisk = report.Disk.IsFailing()
 	set.prefix.Table.SetUsage(store.Store, store.Draining, report.Disk.RefusesUploads())
 	s.applySegments(now, report)
+	if report.MinContentGeneration > set.record.ContentGeneration {
+		set.prefix.Revocations.RequireGeneration(report.MinContentGeneration)
+		set.outputs.WakeStep.Notify()
+	}
 	set.prefix.ApplyLedgerHashes(report.Reads.Ledgers)
 	for _, result := range report.Reads.Verified {
 		set.prefix.Table.EndVerification(now, store.Store, result.Segment, result.IsIntact)

@@ -59,7 +59,8 @@ func TestForgedSegmentIsQuarantinedAfterTheSync(t *testing.T) {
 		time.Sleep(proofDelay)
 		subscription := s.Subscribe(func() {})
 		require.Equal(t, []chain.Range{source.GetRange()}, proveSegments(t, s))
-		require.Equal(t, []protocol.SegmentChange{{Removed: source.GetRange(), WasFalse: true}}, subscription.TakeChanges())
+		require.Equal(t, []protocol.SegmentChange{{Removed: source.GetRange()}}, subscription.TakeChanges())
+		require.EqualValues(t, 1, s.Refutations.CountPending())
 		require.True(t, s.suspects.isQuarantined(1))
 	})
 }
@@ -79,6 +80,7 @@ func TestSegmentWithABadChecksumIsNotFalse(t *testing.T) {
 		subscription := s.Subscribe(func() {})
 		require.Empty(t, proveSegments(t, s))
 		require.Equal(t, []protocol.SegmentChange{{Removed: source.GetRange()}}, subscription.TakeChanges())
+		require.Zero(t, s.Refutations.CountPending())
 	})
 }
 

@@ -76,6 +76,9 @@ func (s *Store) remove(held *entry, dispose func(path string) error) bool {
 	s.index.Remove(held.id)
 	s.table.remove(held)
 	s.handles.remove(held)
+	if held.isFalse.Load() && held.isStitched.Load() {
+		s.Refutations.add()
+	}
 	if err := dispose(s.files.getPath(held)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.problems.report(&held.id.Range, fmt.Errorf("remove segment: %w", err))
 	}

@@ -74,9 +74,10 @@ type Options struct {
 //
 // Lock order: a range mutex, the table's mutex, and then that of one other part.
 type Store struct {
-	Disk    *localdisk.Disk
-	Objects *objectfiles.Directory
-	Foreign *ForeignDirectory
+	Disk        *localdisk.Disk
+	Objects     *objectfiles.Directory
+	Foreign     *ForeignDirectory
+	Refutations *Refutations
 
 	options   Options
 	problems  problemReporter
@@ -169,6 +170,9 @@ func (s *Store) loadDirectories() ([]chain.SegmentID, error) {
 	l := &loader{options: s.options, files: s.files, foreign: s.Foreign, problems: s.problems}
 	ids, err := l.load()
 	if err != nil {
+		return nil, err
+	}
+	if s.Refutations, err = openRefutations(s.options); err != nil {
 		return nil, err
 	}
 	s.table, s.received, s.marks = l.table, l.received, l.marks

@@ -66,7 +66,7 @@ func (t *entryTable) remove(held *entry) {
 	}
 	t.segmentCount--
 	t.storedBytes -= held.sizeBytes
-	t.subscriber.add(protocol.SegmentChange{Removed: held.id.Range, WasFalse: held.isFalse.Load() && held.isStitched.Load()})
+	t.subscriber.add(protocol.SegmentChange{Removed: held.id.Range})
 }
 
 // replace exchanges the member held for added, which has its ID and gets its mark. It calls prepare under the mutex.

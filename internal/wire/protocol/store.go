@@ -33,6 +33,9 @@ type StoreReport struct {
 	Held              []HeldRun  // end below Inventory.ReceiptsFrom
 	Changes           []SegmentChange
 	InventoryComplete bool
+	// MinContentGeneration is the value that Record.ContentGeneration must reach, or 0. The store has removed a stitched
+	// segment with valid checksums and false hashes, and repeats this in every message until it has seen that commit.
+	MinContentGeneration uint64 `json:",omitempty"`
 
 	Waits       StoreWaits
 	FreeBytes   uint64
@@ -123,8 +126,6 @@ type SegmentChange struct {
 	IsMarked bool `json:",omitempty"`
 	// HasUnknownOrigin is true if its file has appeared in the store's directory without an upload or a copy.
 	HasUnknownOrigin bool `json:",omitempty"`
-	// WasFalse is true if the removed segment was stitched, and had valid checksums but not the hashes that it stated.
-	WasFalse bool `json:",omitempty"`
 }
 
 // CopyResult is the end of a CopyRequest.
