@@ -164,3 +164,9 @@ func TestLaggingCopyOfAnObjectIsReplacedByAFasterOne(t *testing.T) {
 		})
 	}
 }
+
+func TestObjectGoesToAGroupWithItsSource(t *testing.T) {
+	groups := [][]protocol.Member{{{Address: "a"}, {Address: "b"}}, {{Address: "c"}, {Address: "d"}}}
+	require.Equal(t, groups[1:], preferGroupWith(groups, "d"))
+	require.Equal(t, groups, preferGroupWith(groups, "e"))
+}

@@ -1,11 +1,16 @@
 package worker
 
 import (
+	"context"
+	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -41,6 +46,48 @@ func TestWaitingChunkPreparesItsInputWithinTheBudget(t *testing.T) {
 			input.stop()
 			requireEqual(t, "input is released", true, f.memory.input.tryReserveBytes(f.memory.input.capacityBytes))
 			requireEqual(t, "preparedInput is released", true, f.memory.preparedInput.tryReserveBytes(test.budgetBytes))
+		})
+	}
+}
+
+// countingPreparer is an engine whose PrepareInput has the result hasWork.
+type countingPreparer struct {
+	engine.Engine
+	hasWork   bool
+	callCount int
+}
+
+func (p *countingPreparer) PrepareInput([]chain.Ledger) bool {
+	p.callCount++
+	return p.hasWork
+}
+
+func TestPreparationLeavesASlowMirrorToTheLoadsOfBuckets(t *testing.T) {
+	const checkpointCount = 10
+	for name, test := range map[string]struct {
+		hasWork       bool
+		fetchTime     time.Duration
+		expectedCount int
+	}{
+		"fast mirror":        {true, maxPreparationWait / 2, checkpointCount},
+		"slow mirror":        {true, 4 * maxPreparationWait, 1},
+		"nothing to prepare": {false, maxPreparationWait / 2, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 12*maxPreparationWait)
+			defer cancel()
+			preparer, budget := &countingPreparer{hasWork: test.hasWork}, newByteBudget(1<<30)
+			l := &lease{worker: &worker{memory: &memoryPlan{preparedInput: budget}}, node: &node{engine: preparer}}
+			l.last.Store(math.MaxUint32)
+			l.storeWaitCount.Add(1)
+			input := &prefetcher{lease: l}
+			for index := range checkpointCount {
+				checkpoint := &prefetchedCheckpoint{done: make(chan struct{}), budget: budget}
+				time.AfterFunc(time.Duration(index+1)*test.fetchTime, func() { close(checkpoint.done) })
+				input.window = append(input.window, checkpoint)
+			}
+			input.prepareAhead(ctx)
+			requireEqual(t, name+": calls of PrepareInput", test.expectedCount, preparer.callCount)
 		})
 	}
 }

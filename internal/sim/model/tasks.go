@@ -48,7 +48,9 @@ func (t *task) isWaiting() bool {
 	return slices.ContainsFunc(t.after, func(other *task) bool { return !other.isDone() })
 }
 
-func (t *task) isUrgent() bool { return t.rank != nil && t.rank.Urgency != bucketcache.UrgencyBackground }
+func (t *task) isUrgent() bool {
+	return t.rank != nil && t.rank.Urgency != bucketcache.UrgencyBackground
+}
 
 // markUrgent records that a worker is idle until the load t, and therefore its inputs, have ended. It returns t, which may be nil.
 func (t *task) markUrgent() *task {

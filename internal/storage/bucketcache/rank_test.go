@@ -143,10 +143,15 @@ func TestLoadWaitsWhileAMoreUrgentOneIsFast(t *testing.T) {
 			hashes := f.addBuckets(2)
 			state := f.startLoad(hashes[0], bucketcache.Rank{Checkpoint: 127}, f.newSlowFetch(blockDelay, 0))
 			time.Sleep(4 * blockDelay)
-			duration := <-f.startLoad(hashes[1], bucketcache.Rank{Urgency: bucketcache.UrgencyScan, Checkpoint: 63}, f.fetch)
-			if <-state; duration > loadDuration/2 != expectsWait {
-				t.Errorf("with BusyBytesPerSecond=%d: expected a wait: %t, actual duration %v", busyBytesPerSecond, expectsWait, duration)
+			scan, startTime := f.startLoad(hashes[1], bucketcache.Rank{Urgency: bucketcache.UrgencyScan, Checkpoint: 63}, f.fetch), time.Now()
+			f.YieldToUrgentLoads(t.Context())
+			yieldTime := time.Since(startTime)
+			for name, duration := range map[string]time.Duration{"other work": yieldTime, "the load for a scan": <-scan} {
+				if hasWaited := duration > loadDuration/2; hasWaited != expectsWait {
+					t.Errorf("%s, with BusyBytesPerSecond=%d: expected a wait: %t, actual %v", name, busyBytesPerSecond, expectsWait, duration)
+				}
 			}
+			<-state
 		})
 	}
 }
