@@ -34,7 +34,7 @@ type routeFailures struct {
 	last error
 	// refusal is the last error of a store that cannot supply the bucket, or nil. That may be its own fault.
 	refusal error
-	// mayRecover is true if a store that is neither absent nor silent has had another error.
+	// mayRecover is true if a store that is neither absent, silent nor blocked has had another error.
 	mayRecover bool
 	// outage is the refusal of a store that got no answer from the mirrors, or nil.
 	outage error
@@ -109,7 +109,9 @@ func (f *routeFailures) add(err error, isConnected bool) {
 		f.outage, f.refusal = err, err
 	case errors.Is(err, storeclient.ErrNotFound), errors.Is(err, storeclient.ErrDiskFull):
 		f.refusal = err
-	case isConnected && !errors.Is(err, storeclient.ErrStalled):
+	case errors.Is(err, storeclient.ErrStalled), errors.Is(err, storeclient.ErrDiskBlocked):
+		// The store counts as absent, so that it cannot keep the others' refusals from ending the query.
+	case isConnected:
 		f.mayRecover = true
 	}
 }

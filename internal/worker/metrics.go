@@ -44,7 +44,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: prefix + "lookup_seconds", Help: "Time of each round of requests to the deep buckets. The engine waits for a miss.",
 		}, []string{"kind"}),
 		lookupBytes:   factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "lookup_bytes_total", Help: "Bytes of those requests and their answers."}, []string{"direction"}),
-		lookupRetries: newCounter("lookup_retries_total", "Requests to a deep bucket that failed, or that another store answered than the one before."),
+		lookupRetries: newCounter("lookup_retries_total", "Requests to a deep bucket that failed, or were redirected to another store."),
 		fallbacks:     newCounter("whole_snapshot_fallbacks_total", "Chunks that started again from a whole snapshot."),
 		runningLeases: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "leases_running", Help: "Leases that the worker holds."}),
 		endedLeases: factory.NewCounterVec(prometheus.CounterOpts{

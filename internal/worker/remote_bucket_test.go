@@ -325,3 +325,29 @@ func TestRefusalBesideASilentStoreIsFinal(t *testing.T) {
 		require.ErrorIs(t, err, storeclient.ErrDiskFull)
 	})
 }
+
+func TestRefusalBesideABlockedStoreIsFinal(t *testing.T) {
+	bubble.Run(t, func(t *bubble.T) {
+		f := newLookupFixture(t)
+		f.bucket = &remoteBucket{}
+		f.firstError.Store(&storeclient.ErrDiskBlocked)
+		f.secondError.Store(&storeclient.ErrDiskFull)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := f.bucket.query(ctx, f.lease, new(lookupRound), nil)
+		require.ErrorIs(t, err, storeclient.ErrDiskFull)
+	})
+}
+
+func TestLoadIsBackgroundOnlyIfInputsAnswerMeanwhile(t *testing.T) {
+	for _, hasInputs := range []bool{false, true} {
+		bubble.Run(t, func(t *bubble.T) {
+			f := newLookupFixture(t)
+			f.bucket = &remoteBucket{hasInputs: hasInputs}
+			f.firstError.Store(&storeclient.ErrDiskFull)
+			close(f.isLoaded)
+			f.requireAnswer("second")
+			requireEqual(t, "the load is in the background", hasInputs, f.secondParameters.Load().Has(storeclient.BackgroundParameter))
+		})
+	}
+}

@@ -62,8 +62,10 @@ func (s *Server) useBucket(
 	switch {
 	case isLoaded, s.options.Context.Err() != nil:
 		return err
-	case errors.Is(err, errNoSettings), errors.Is(err, bucketcache.ErrRivalLoaded), errors.Is(err, vfs.ErrBlocked):
+	case errors.Is(err, errNoSettings), errors.Is(err, bucketcache.ErrRivalLoaded):
 		return err // They say nothing about the bucket.
+	case errors.Is(err, vfs.ErrBlocked):
+		return fmt.Errorf("bucket %s: %w: %w", hash, storeclient.ErrDiskBlocked, err)
 	case errors.Is(err, bucketcache.ErrNoSpace):
 		return fmt.Errorf("bucket %s: %w: %w", hash, storeclient.ErrDiskFull, err)
 	case errors.Is(err, bucketcache.ErrStalled) || mirror.IsTransientFailure(err):

@@ -58,6 +58,8 @@ var (
 	// ErrMirrorsUnavailable reports a bucket for which the mirrors gave this store no definite answer.
 	// Another store, or a later attempt, may succeed.
 	ErrMirrorsUnavailable = errors.New("the store gets no answer from the mirrors")
+	// ErrDiskBlocked reports a store that cannot load a bucket because its disk does not respond.
+	ErrDiskBlocked = errors.New("the store cannot load buckets")
 	// ErrStalled reports a store that made no progress for the stall timeout.
 	ErrStalled = httpclient.ErrStalled
 )
@@ -70,6 +72,7 @@ var errorsByStatus = map[int]error{
 	http.StatusFailedDependency:    ErrMissingObject,
 	http.StatusNotFound:            ErrNotFound,
 	http.StatusGatewayTimeout:      ErrMirrorsUnavailable,
+	http.StatusLocked:              ErrDiskBlocked,
 }
 
 // WriteError writes the response from which a Client recovers err.
