@@ -199,5 +199,8 @@ ledgersync sim run --scenario scenarios/mainnet.json --chain chain --stores 3 --
 |---|---|---|
 | c11488c6 | 49.1 / 1,337 (15); 60.1 / 1,504 (78); 46.2 / 1,228 (1) | 49.1 / 1,337 |
 | 29f06dea, with both changes | 51.1 / 1,416 (43); 56.2 / 1,437 (39); 51.1 / 1,240 (13) | 51.1 / 1,416 |
+| c11488c6, on a second machine | 50.9 / 1,404 (20); 42.4 / 1,214 (4); 46.3 / 1,300 (32) | 46.3 / 1,300 |
+| 142f4064, on that machine, with the release's copy of the chain | 45.5 / 1,210 (3); 46.0 / 1,302 (29); 52.6 / 1,370 (95) | 46.0 / 1,302 |
 
-The medians are 1.04 and 1.06 times the release's, and inside its range. The core-seconds follow the wait for the host, so these runs show neither that the requirement is met nor that it is missed.
+The medians are 1.04 / 1.06 times the release's on the first machine, and 0.99 / 1.00 times on the second. All lie inside the release's range. Over all six runs of each, they are 51.1 / 1,336 against 47.7 / 1,319.
+The core-seconds follow the wait for the host, and the quietest runs give 1,210 against 1,214 and 1,228. So the CPU time equals the release's within the noise, and a difference of a few percent in the time to synced is not excluded.
