@@ -3,6 +3,7 @@ package worker
 import (
 	"bytes"
 	"context"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -59,7 +60,12 @@ func TestProbeAsksANetworkWhoseWindowHasGrown(t *testing.T) {
 		require.NoError(t, err)
 		target.Store(parsed)
 	}
-	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target.Load()) }})
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(target.Load())
+		// The server closes the request's body once the reply starts. If the transport still reads it, that cuts the reply.
+		body, _ := io.ReadAll(request.In.Body) // A short body fails the request.
+		request.Out.Body = io.NopCloser(bytes.NewReader(body))
+	}})
 	t.Cleanup(proxy.Close)
 	replaceNetwork(1000)
 	longWindow := target.Load()
