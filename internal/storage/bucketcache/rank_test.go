@@ -135,11 +135,11 @@ func TestLoadWaitsWhileAMoreUrgentOneIsFast(t *testing.T) {
 	for busyBytesPerSecond, expectsWait := range map[int64]bool{bytesPerSecond / 2: true, bytesPerSecond * 10: false} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, 1<<20)
-			f.Cache.Close()
+			f.Close()
 			f.Cache = bucketcache.New(bucketcache.Options{
 				Directory: t.TempDir(), CapacityBytes: 1 << 20, Cores: coreslot.NewPool(4), StreamCount: 4, BusyBytesPerSecond: busyBytesPerSecond,
 			})
-			defer f.Cache.Close()
+			defer f.Close()
 			hashes := f.addBuckets(2)
 			state := f.startLoad(hashes[0], bucketcache.Rank{Checkpoint: 127}, f.newSlowFetch(blockDelay, 0))
 			time.Sleep(4 * blockDelay)
