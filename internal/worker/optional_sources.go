@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/wire/protocol"
 )
 
 // maxNetworkReads caps the requests of one worker for the input of leases, since the network is no archive.
@@ -32,7 +33,9 @@ func listOptionalSources[T any](
 		readPart := func(ctx context.Context) (T, error) { return read(ctx, reader) }
 		sources = append(sources, partSource[T]{name: name, role: roleOptional, read: readPart})
 	}
-	if l.node.mayHaveRecentLedgers(ledgers) {
+	// A late refusal of another lease's read may set oldestNetworkLedger again while a probe runs.
+	isNetworkProbed := l.Kind == protocol.LeaseProbe && l.node.network.Load() != nil
+	if isNetworkProbed || l.node.mayHaveRecentLedgers(ledgers) {
 		addSource("the stores and the network", l.readRecentLedgers)
 	}
 	for _, lake := range l.node.meta.ListReaders() {
@@ -113,7 +116,8 @@ func (n *node) readNetworkLedgers(ctx context.Context, ledgers chain.Range) ([]c
 		defer n.networkReads.Release(1)
 	}
 	network := n.network.Load()
-	if network == nil || uint32(ledgers.First) < n.oldestNetworkLedger.Load() {
+	isOutsideWindow := !mirror.IsProbe(ctx) && uint32(ledgers.First) < n.oldestNetworkLedger.Load()
+	if network == nil || isOutsideWindow {
 		return nil, fmt.Errorf("no network retains ledger %d", ledgers.First)
 	}
 	page, err := network.GetHistoricalLedgers(ctx, ledgers.First, min(ledgers.Count(), initialPageLedgers))

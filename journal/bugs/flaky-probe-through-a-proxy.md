@@ -18,4 +18,4 @@ The test's proxy reads the whole request before it forwards it. The assertions a
 
 ## Test
 
-After the change, 2 of 1,114 runs failed. Their cause is unknown. One lead: a late refusal of the first lease's read can set `oldestNetworkLedger` after the probe has reset it.
+After the change, 2 of 1,114 runs failed. A late refusal of the first lease's read can set `oldestNetworkLedger` after the probe has reset it, so a probe now ignores that value. With that, 1,490 of 1,490 runs passed, which fits this cause but does not prove it.
