@@ -85,6 +85,7 @@ The [manual](../README.md#documentation) describes the present product. [`bugs/`
 - [Deep levels at the stores](deep-levels.md)
 - [Loading, storing and querying deep buckets](served-buckets.md)
 - [The order of the first loads, and shared offers](first-loads.md)
+- [Deep buckets on many machines](first-loads-at-scale.md)
 - [Large objects and slow stores](large-objects.md)
 - [Proving meta without a whole snapshot](shallow-meta.md)
 - [Comparing keys of contract data](contract-keys.md)
