@@ -38,3 +38,30 @@ One bug showed: [a segment that is refuted without a leader stays in the caches]
 
 Two results of `verify` on an intact node are right by the manual, but may surprise. Just after `replicas` is raised, the copies that are still to be made count as damage.
 And the eight checks of a range follow each other without a pause, so a drain of the tip's short segments outlasted them once, and the check was incomplete.
+
+## A second check, of the last changes
+
+Another model that wrote none of them checked these. Of the four tests that were changed for intermittent failures, the table above has three.
+
+| Change | Tried | Verdict |
+|---|---|---|
+| `TestProbeAsksANetworkWhoseWindowHasGrown`, 0236ccd5 | 900 runs on busy cores, and 1,764 with a trace | Equal: only its proxy changed. It still failed 1 and 4 times, because of the race below |
+| A learner with a new raft ID, 27d7531b | The two tests of its entry 20 times, and both tests of random histories with `-histories 300`. Not on the real programs | Safe. Only learners leave early, by the usual joint change. The new ID needs admission, and must catch up before it votes |
+| The report of a refuted segment, 3ab2ff20 | Its script, and two variants on five stores: both refuting stores are killed before a leader returns; the coordinator is paused, loses its disk and is killed three times as it starts | Every store then gave the true ledger. In the control, `refuted` was deleted before the restart, and the three other stores kept the false one. [Its entry](bugs/forged-new-history.md) lists that limit |
+
+### An open race in a probe
+
+A read of an ended lease can set `oldestNetworkLedger` after a probe has reset it, since `readNetworkLedgers` also stores a refusal that arrives for a cancelled context.
+The probe then skips the network, and ends with `no_good_copy`. All four traced failures had that order, which confirms [the lead](bugs/flaky-probe-through-a-proxy.md).
+So the test is right, and the worker is wrong. It costs only time, since the next probe resets the value again.
+
+### The simulator's `mixed-225`
+
+The checker is wrong, and the node does what [the manual](../docs/availability.md#old-disks) says. Neither was changed, so the seed still fails.
+
+The scenario has a ledger file without a good copy, which halts the sync at 447. Then two of the three voters return with old disks.
+After that cold start the node withholds its watermark until it reaches its target, and [a halt does not end that wait](cold-start-guard.md#an-unfinished-sync). Each refusal of status names the halt.
+`watchCluster` takes the outcome `halted` only from a status, and ignores `RefusedError.Halt`, so it reports `stalled`. The run had no other violation.
+
+The scenario passes without the old disks, with one old disk, and, expecting `synced`, with a good copy of the file.
+A corrected checker should accept a refusal with a settled halt only after faults that allow a withheld watermark. The missing audit report in that state is a known issue of the README.
