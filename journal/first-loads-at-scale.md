@@ -35,7 +35,8 @@ The limit is the time that the busiest role would need if its machines were neve
 | GB from mirrors | 55.4 (51.6-62.0) | 48.9 (47.4-49.7) | |
 
 The release was faster here than in the review that set the goals: 92 s against 100, and half of its workers started after 17 s, not 32. So 0.78 times is 72 s, which is about the limit.
-"After" is three commits between 6632ec72 and 7b9960fb, which differ in fixes. Every run gave the same content digest. The replies of runs 18 and 19 were compared with the archive, and none was wrong.
+"After" is three commits between 6632ec72 and 7b9960fb, which differ in fixes. 17 of the 20 runs gave the same content digest; that of runs 6, 8 and 20 was not recorded. The replies of runs 18 and 19 were compared with the archive, and none was wrong.
+Two later runs of 165564f2, outside the alternation, were slower than these: 98.7 s, and **161.7 s** with the frozen zone.
 The run on 512 workers was not made: its chain takes 73 minutes to generate. One machine uses [as much CPU time as before](transaction-cost.md).
 
 ## Every run
@@ -61,6 +62,7 @@ The run on 512 workers was not made: its chain takes 73 minutes to generate. One
 | 17 | c11488c6 | Yes | 164.7 | 17.2 | 51.6; 32.0 | |
 | 18 | 7b9960fb | Yes | 138.2 | 11.3 | 49.7; 32.1 | The zone was resumed for the comparison of replies |
 | 19 | 165564f2 | | 98.7 | 19.3 | 44.1; 31.2 | For the comparison of replies. The workers first had to wait for a coordinator, and 417 queries failed in the first 10 s |
+| 20 | 165564f2, debug log | Yes | 161.7 | 16.9 | 51.3; 31.2 | To trace the tail, which it did not have. Instead 90% started only after 86 s, behind one scanned bucket |
 
 ## The chain of loads
 
@@ -95,6 +97,7 @@ Single runs differ by 10 s through the hosts alone, so the first three gains are
 These were rejected from the trace, without a measurement of their own:
 
 - **Streaming a bucket by key range, and answers from a partial bucket.** The median worker waits for buckets of 200 to 400 MB on a store without idle cores, not for one large bucket. Ranges would have every chunk depend on every store, and so always on the slowest.
+  Run 20, the last, shows that this holds only for the median: for the two scanned buckets of over 2 GB, ranges are the next thing to try.
 - **A standby copy of each bucket.** By estimate it adds a tenth to the stores' CPU time, and the stores are not idle at the start.
 - **Ready chunks first.** All chunks of the first wave start at once, and need the same snaps of level 7.
 
@@ -125,8 +128,10 @@ Runs 15, 12, 17 and 18. The shares are of the machines' cores until 90% of the w
 
 - **The workers' CPU time.** Without a fault they are busy for 80% of the time, and the sync takes 1.3 times its limit. All waits for stores together are 12%, so removing them would give about 0.88 times. The rest must come from the cost of a transaction.
 - **The slowest store sets the start.** A race begins after 2 s, and the rival needs about 5 s for the same load.
-- **One object after a zone's loss.** In all three runs the last worker finished 17 to 19 s after 90% of them, and used almost no CPU time meanwhile. Without that tail the ratio would be about 0.75.
-  In run 18 the last large object, of 134 MB, reached its store at 132 s. That store had had under 8% idle for 30 s, while most others had over 50%, and it had just lost the race for the same bucket. No rival took the object; why is not known.
+- **A scanned bucket is still one unit on one store.** In run 20 the store of one with 2.3 GB lost 35% of its cores to the host, and needed 81 s for it, against 15 s in run 12. Up to 64 workers were idle meanwhile.
+  Its rival was busy too, and was stopped three times for not being twice as fast. The case that this work set out to remove thus remains.
+- **One object after a zone's loss.** In runs 9, 14 and 18 the last worker finished 17 to 19 s after 90% of them. Without that tail the ratio would be about 0.75.
+  In run 18 the last large object, of 134 MB, reached its store at 132 s. That store had had under 8% idle for 30 s, while most others had over 50%, and it had just lost the race for the same bucket. No rival took the object. By the code, only a copy is raced and never the encoding, but no trace confirms that this was the cause.
 - **Queries.** A read needs a round of the raft leader, which is a store without idle cores. [The details](queries-beside-a-frozen-zone.md) are separate.
 
 A helper who had not written the changes tried to break them. The bugs that it found are in `bugs/`. Two stay open: three stores without the mirror still cause a fallback, and a whole bucket's download from a slow store has no rival.

@@ -16,8 +16,6 @@ The second store of a bucket depends on the zone of its first. A new leader list
 
 `isSameZone` takes the absent stores without a zone for one zone.
 
-The missing zones also show in status, which lists the lost zone with no stores. That is not fixed here.
-
 ## Test
 
 `TestBucketsOfALostZoneSpreadEvenlyAndNoOtherMoves`.
