@@ -49,11 +49,12 @@ Another model that wrote none of them checked these. Of the four tests that were
 | A learner with a new raft ID, 27d7531b | The two tests of its entry 20 times, and both tests of random histories with `-histories 300`. Not on the real programs | Safe. Only learners leave early, by the usual joint change. The new ID needs admission, and must catch up before it votes |
 | The report of a refuted segment, 3ab2ff20 | Its script, and two variants on five stores: both refuting stores are killed before a leader returns; the coordinator is paused, loses its disk and is killed three times as it starts | Every store then gave the true ledger. In the control, `refuted` was deleted before the restart, and the three other stores kept the false one. [Its entry](bugs/forged-new-history.md) lists that limit |
 
-### An open race in a probe
+### A race in a probe
 
 A read of an ended lease can set `oldestNetworkLedger` after a probe has reset it, since `readNetworkLedgers` also stores a refusal that arrives for a cancelled context.
-The probe then skips the network, and ends with `no_good_copy`. All four traced failures had that order, which confirms [the lead](bugs/flaky-probe-through-a-proxy.md).
-So the test is right, and the worker is wrong. It costs only time, since the next probe resets the value again.
+The probe then skipped the network, and ended with `no_good_copy`. All four traced failures had that order, which confirms [the lead](bugs/flaky-probe-through-a-proxy.md).
+So the test was right, and the worker was wrong. It cost only time, since the next probe resets the value again.
+Since 29c6d4d7 a probe ignores that value, and 2,027 of 2,027 runs on busy cores passed. No test forces that order.
 
 ### The simulator's `mixed-225`
 
