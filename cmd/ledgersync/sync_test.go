@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/stellar/archive"
@@ -52,7 +54,11 @@ func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 	t.Parallel()
 	source, other := generatortest.Generate(t, 1023, 2), generatortest.Generate(t, 1023, 1)
 	directory := filepath.Join(t.TempDir(), "node")
-	first := startSync(t, directory, source, "--exit-when-synced", "--stores", "2").requireExit(t, exitSuccess, "Synced to ledger 1023", source.Manifest.TipStateHash.String())
+	first := startSync(t, directory, source, "--exit-when-synced", "--stores", "2", "--log-level", "debug").
+		requireExit(t, exitSuccess, "Synced to ledger 1023", source.Manifest.TipStateHash.String())
+	const leaseMarker = "msg=lease "
+	leaseCount := countLogLines(t, directory, leaseMarker)
+	require.Positive(t, leaseCount, "leases in the log of the first run")
 
 	before := describeTree(t, directory)
 	startSync(t, directory, other).requireExit(t, exitFailure, "another chain")
@@ -66,18 +72,21 @@ func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 	}
 
 	mirror, requestCount := startHistoryMirror(t, source)
-	resumed := startCommand(t, listSyncArguments(directory, []string{"--mirror", mirror, "--trusted-hashes", source.TrustedHashesPath, "--coordinators", "3"})...)
+	resumed := startCommand(t, listSyncArguments(directory, []string{
+		"--mirror", mirror, "--trusted-hashes", source.TrustedHashesPath, "--coordinators", "3", "--log-level", "debug",
+	})...)
 	resumed.waitForOutput(t, "Synced to ledger 1023")
 	startSync(t, directory, source).requireExit(t, exitFailure, "in use")
 	startCommand(t, "status", "--node", resumed.waitForOutput(t, endpointMarker)).requireExit(t, exitSuccess, "synced", "store-1", source.Manifest.TipHash.String())
 	if err := resumed.Process.Signal(os.Interrupt); err != nil {
 		t.Fatal(err)
 	}
-	// The counter outlasts a restart, as far as the coordinator had saved it.
+	second := resumed.requireExit(t, exitSuccess, " granted")
+	require.Equal(t, leaseCount, countLogLines(t, directory, leaseMarker), "leases in the logs after the resumed run")
+	// A restart can lose the last seconds of the counter, so any earlier value is valid.
 	granted := regexp.MustCompile(` \d granted`)
-	if expected, actual := granted.FindString(first), granted.FindString(resumed.requireExit(t, exitSuccess, " granted")); actual != expected && actual != " 0 granted" {
-		t.Errorf("expected no lease after the%s of the first run, actual%s", expected, actual)
-	}
+	require.Regexp(t, granted, second)
+	require.LessOrEqual(t, granted.FindString(second), granted.FindString(first), "leases after the restart")
 	if actual := requestCount.Load(); actual > 0 {
 		t.Errorf("requests for history after the restart: expected 0, actual %d", actual)
 	}
