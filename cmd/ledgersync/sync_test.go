@@ -50,6 +50,15 @@ func describeTree(t *testing.T, directory string) string {
 	return description.String()
 }
 
+func parseGrantedCount(t *testing.T, output string) int {
+	t.Helper()
+	match := regexp.MustCompile(` (\d+) granted`).FindStringSubmatch(output)
+	require.NotNil(t, match, "granted leases in the output:\n%s", output)
+	count, err := strconv.Atoi(match[1])
+	require.NoError(t, err)
+	return count
+}
+
 func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 	t.Parallel()
 	source, other := generatortest.Generate(t, 1023, 2), generatortest.Generate(t, 1023, 1)
@@ -84,9 +93,7 @@ func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 	second := resumed.requireExit(t, exitSuccess, " granted")
 	require.Equal(t, leaseCount, countLogLines(t, directory, leaseMarker), "leases in the logs after the resumed run")
 	// A restart can lose the last seconds of the counter, so any earlier value is valid.
-	granted := regexp.MustCompile(` \d granted`)
-	require.Regexp(t, granted, second)
-	require.LessOrEqual(t, granted.FindString(second), granted.FindString(first), "leases after the restart")
+	require.LessOrEqual(t, parseGrantedCount(t, second), parseGrantedCount(t, first), "granted leases after the restart")
 	if actual := requestCount.Load(); actual > 0 {
 		t.Errorf("requests for history after the restart: expected 0, actual %d", actual)
 	}

@@ -19,7 +19,7 @@ The former check would have accepted new leases that brought a lost counter back
 
 ## Test
 
-48 of 48 runs pass, 16 at a time.
+48 of 48 runs pass, 16 at a time. A helper who had not written the change found it at least as strict, and had the counters compared as integers.
 
 ## Cost
 
